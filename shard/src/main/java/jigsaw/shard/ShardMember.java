@@ -6,14 +6,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import jigsaw.api.feed.FeedBlock;
 import jigsaw.consensus.Group;
 import jigsaw.consensus.GroupStatus;
 import jigsaw.consensus.StateMachine;
 import jigsaw.consensus.log.Leader;
 import jigsaw.control.Start;
 import jigsaw.control.placement.NodeChanges;
-import jigsaw.core.bytes.DeferredWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.probe.RareBranch;
 import jigsaw.host.Host;
@@ -311,21 +309,8 @@ public final class ShardMember implements StateMachine {
       }
       applied.run();
     } else {
-      stateLoop.execute(() -> applyToStateFirst(entry, applied));
+      stateLoop.applyBefore(head, entry, queries::afterEntries, applied);
     }
-  }
-
-  private void applyToStateFirst(byte[] entry, Runnable applied) {
-    List<FeedBlock> gained = state.apply(entry);
-    ShardHead.Copy next = state.head();
-    group
-        .loop()
-        .execute(
-            () -> {
-              head.follow(next, gained);
-              queries.afterEntries();
-              applied.run();
-            });
   }
 
   @Override
@@ -354,22 +339,8 @@ public final class ShardMember implements StateMachine {
     return state.snapshot()::toBytes;
   }
 
-  @Override
   public void snapshotSoon(Consumer<Image> taken) {
-    stateLoop.execute(
-        () -> {
-          DeferredWriter out = state.snapshot();
-          stateLoop
-              .slices()
-              .repeat(
-                  () -> {
-                    boolean more = out.advance();
-                    if (!more) {
-                      taken.accept(out::toBytes);
-                    }
-                    return more;
-                  });
-        });
+    stateLoop.snapshot(out -> taken.accept(out::toBytes));
   }
 
   @Override
@@ -383,16 +354,9 @@ public final class ShardMember implements StateMachine {
                 }));
   }
 
-  @Override
   public void restore(byte[] snapshot, Runnable complete) {
     proposer.dropDraft();
-    stateLoop.execute(
-        () -> {
-          state.restore(snapshot);
-          ShardHead.Copy restored = state.head();
-          group.loop().execute(() -> head.restore(restored));
-          repair.complete(() -> group.loop().execute(complete));
-        });
+    stateLoop.restore(snapshot, head, () -> repair.complete(() -> group.loop().execute(complete)));
   }
 
   @Override

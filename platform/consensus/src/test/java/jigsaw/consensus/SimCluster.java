@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import jigsaw.consensus.log.Leader;
 import jigsaw.consensus.log.TargetMembers;
 import jigsaw.core.bytes.ByteWriter;
@@ -136,6 +137,16 @@ public final class SimCluster {
   }
 
   public void propose(int node) {
+    proposeTogether(node, 1);
+  }
+
+  /** Proposes so many entries from one task of the member's loop. */
+  public void proposeTogether(int node, int count) {
+    List<Runnable> proposals = Stream.generate(() -> nextProposal(node)).limit(count).toList();
+    group(node).loop().execute(() -> proposals.forEach(Runnable::run));
+  }
+
+  private Runnable nextProposal(int node) {
     long value = nextValue++;
     byte[] entry = new ByteWriter().int64(value).raw(new byte[entryPaddingBytes]).toBytes();
     Group group = group(node);
@@ -146,7 +157,7 @@ public final class SimCluster {
             acknowledged++;
           }
         };
-    group.loop().execute(() -> group.propose(entry, done));
+    return () -> group.propose(entry, done);
   }
 
   public void read(int node) {

@@ -8,6 +8,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import jigsaw.api.feed.FeedBlock;
+import jigsaw.core.bytes.DeferredWriter;
 import jigsaw.host.Loop;
 import jigsaw.host.Slices;
 
@@ -63,6 +65,51 @@ public final class StateLoop implements Executor {
   public void execute(Runnable task) {
     passOn();
     inTurn(task);
+  }
+
+  /**
+   * Applies an entry that only the state understands. Then, on the Raft loop, the head follows, and
+   * the two tasks run.
+   */
+  public void applyBefore(ShardHead head, byte[] entry, Runnable shown, Runnable applied) {
+    execute(
+        () -> {
+          List<FeedBlock> gained = state.apply(entry);
+          ShardHead.Copy next = state.head();
+          raftLoop.execute(
+              () -> {
+                head.follow(next, gained);
+                shown.run();
+                applied.run();
+              });
+        });
+  }
+
+  /** Encodes the state in slices. {@code taken} runs on the state's loop. */
+  public void snapshot(Consumer<DeferredWriter> taken) {
+    execute(
+        () -> {
+          DeferredWriter out = state.snapshot();
+          slices.repeat(
+              () -> {
+                boolean more = out.advance();
+                if (!more) {
+                  taken.accept(out);
+                }
+                return more;
+              });
+        });
+  }
+
+  /** Replaces the state, and then the head. {@code restored} runs on the state's loop. */
+  public void restore(byte[] snapshot, ShardHead head, Runnable restored) {
+    execute(
+        () -> {
+          state.restore(snapshot);
+          ShardHead.Copy next = state.head();
+          raftLoop.execute(() -> head.restore(next));
+          restored.run();
+        });
   }
 
   /** See {@link Slices#repeat}. Call it from a task. Entries are applied between the steps. */

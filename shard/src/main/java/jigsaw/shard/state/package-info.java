@@ -1,2 +1,5 @@
-/** The entries of a shard's log, and the {@code ShardState} that each member makes of them. */
+/**
+ * The entries of a shard's log, and what each member makes of them: a small {@code ShardHead} on
+ * the Raft loop, and the {@code ShardState} on a loop of its own.
+ */
 package jigsaw.shard.state;

@@ -2,6 +2,8 @@ package jigsaw.consensus.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import jigsaw.consensus.SimCluster;
 import jigsaw.host.sim.Network;
 import jigsaw.host.sim.World;
@@ -31,6 +33,26 @@ class CommitSpeedTest {
     assertThat(cluster.on((leader + 1) % 3).count).isEqualTo(20);
     world.runFor(20);
     assertThat(cluster.acknowledged).isEqualTo(20);
+  }
+
+  @Test
+  void theProposalsOfOneTaskShareAMessage() {
+    int leader = settle(Network.Weather.CALM);
+    cluster.entryPaddingBytes = 1000;
+    List<Integer> sizes = new ArrayList<>();
+    world
+        .network()
+        .dropIf(
+            (from, _, _, message) -> {
+              if (from == leader && message.length > cluster.entryPaddingBytes) {
+                sizes.add(message.length);
+              }
+              return false;
+            });
+    cluster.proposeTogether(leader, 5);
+    world.runFor(10);
+    assertThat(cluster.acknowledged).isEqualTo(5);
+    assertThat(sizes).as("one for each follower").hasSize(2);
   }
 
   @Test

@@ -1,0 +1,63 @@
+# Freeing the Raft loop
+
+**Problem.** One thread of a shard's leader decided each entry, ordered it, decided it again, wrote the ledger, answered queries and encoded snapshots.
+A new Violation queued behind all that. It was worst just after a window's end, when every lasting Violation is repeated and every Clear falls due.
+
+**Floor.** A Violation needs one decision of about 0.1 ms, one round trip with a sync, and one hop to the reader: about 1.5 ms on these machines.
+The shard's work for 6,000 agents, done once, is about 0.1 core, counting Raft, the ledger and the feed.
+
+## Options
+
+| option | why not, or why |
+|---|---|
+| Cut all work into slices on the one thread | An urgent entry still waits for a slice at each step, and a ledger's write cannot be cut |
+| Run the whole state machine behind a second loop | The feed would then wait for deciding again, and for queries |
+| The leader decides only once | Queries and snapshots would see what is not committed ([committed records](committed-records.md)) |
+| Commit a window's lasting Violations before it starts | A late event can change them, and a record cannot be taken back |
+| Followers only store the leader's records | Built: see below |
+| **A small head on the Raft loop, and the state on its own** | Chosen. An entry holds its records, so the feed needs no decider |
+
+The leader's first decision stays on the Raft loop, since a hop would cost every Violation a wake-up. So routine work goes in slices of 0.4 ms,
+and up to 16 of them share one message and one sync.
+
+## Deciding again, or only storing
+
+Both were run with 4,000 agents and three kills, once each, on a saturated machine. [The loser](../experiments/members-only-store/README.md) is a patch.
+
+| | each member decides again | followers only store |
+|---|---|---|
+| CPU of the cluster, cores | 3.53 | 3.36 |
+| a new leader's work before it can decide | none | 1,014 ms: 521 to read 700 KB of state, the rest for 48 entries |
+| wait after the first kill of a leader | 564 ms | 2,595 ms |
+
+The CPU differs by less than two runs do; a profile puts the followers' deciding at about 0.06 core. The rebuild alone is over three times the 300 ms allowed, so deciding again stays.
+Neither run met 300 ms on that machine. With deciding again, a second leader's kill took 3,110 ms, just after another node had come back cold. That was not traced.
+
+## A window's edge
+
+- A Violation carries no `missing` until its window is overdue. Before that, the list was nearly every agent in reach, for each place and window.
+- Squads' reach and emitters' regions are looked up in an index of boxes, where each was a scan.
+- While a fifth of a large fleet is unsealed and markers keep arriving late, Unknowns wait for up to 15 s. The lag is then likely the cluster's own, and naming blockers added to it.
+  Naming a late squad once was not built: it changes the feed's format, and an earlier trial saved only a third of the work by it.
+
+## Measured
+
+Two cores a node on a busy machine, in the first minute, one run each. The judge passed them all. Trust the medians only.
+
+| 4,000 agents | one thread | head and state |
+|---|---|---|
+| median live wait of the three rules, ms | 9.9, 9.9, 10.7 | 6.2, 6.2, 8.6 |
+| Raft loop of the leader, cores | 0.17 | 0.13 |
+| Raft loop of a follower | 0.08 | 0.03 |
+| the three state loops together | | 0.14 |
+
+At 6,000 agents, short slices took a lasting Violation's median from 6.8 and 8.5 ms to 5.0 and 8.8, by rule, in a build that had other changes too.
+The slowest hundredth spent its time in the generator, the spool and the disks' syncs.
+
+## What failed
+
+- The split was expected to save CPU as well. It moves the work and saves none: each entry is still decided four times.
+- Letting the keep-alive thread sleep longer saved 0.003 core and broke three tests of busy members. It was taken back.
+- A nearly idle cluster's cost is mostly outside the shard. Raft's heartbeats, the control group and the feed came to about 0.07 core; polling over HTTP to 0.12.
+
+Several shards on three nodes, and one shard that decides on several threads, were not compared.

@@ -35,17 +35,14 @@ import jigsaw.core.stamp.Stamp;
 import jigsaw.summary.AgentMonitor;
 import jigsaw.wire.HistoryStamp;
 import jigsaw.wire.Placement;
+import jigsaw.wire.Timings;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.ToAgent;
 import org.jspecify.annotations.Nullable;
 
 /** One agent of an {@link AgentGroup}. Use it only on the group's loop. */
 public final class Agent {
-  /** The fleet's markers fall due together, so each agent sends its own this much later at most. */
-  private static final long MARKER_SPREAD_MS = 600;
-
-  /** A crowd that stays is proved anew by a window's first events, which markers must not delay. */
-  private static final long MARKER_LEAST_DELAY_MS = 100;
+  private static final long MARKER_TURNS = 500;
 
   /**
    * How often to look again at a window that has ended and for which a source is not known to be
@@ -80,7 +77,10 @@ public final class Agent {
   private final Redelivery redelivery;
   private final @Nullable KeptBriefing briefing;
   private final Alarm markerAlarm;
-  private final long markerDelayMs;
+
+  /** Its place in the spread of the fleet's markers, of {@link #MARKER_TURNS}. */
+  private final long markerTurn;
+
   private final int squad;
   private boolean refusing;
   private boolean restored;
@@ -164,7 +164,7 @@ public final class Agent {
     markerSigner = new MarkerSigner(group, log, signer, windows -> batcher.add(windows, inCrowd));
     redelivery = new Redelivery(group, log, uplink, markerSigner);
     markerAlarm = new Alarm(group.loop(), this::markEndedWindows);
-    markerDelayMs = group.random().nextLong(MARKER_LEAST_DELAY_MS, MARKER_SPREAD_MS);
+    markerTurn = group.random().nextLong(MARKER_TURNS);
     // Even one that hears of no change must sign its last window, should it stop during an off.
     log.endAt(Math.min(group.clusterCache().endsMs(), group.stopsMs()));
     if (kept.isPresent()) {
@@ -542,8 +542,10 @@ public final class Agent {
     if (log.windowEndedBy(nowMs)) {
       markerAlarm.ringWithin(MARKER_RETRY_MS);
     } else if (log.nextWindow() <= log.lastWindow()) {
+      long spreadMs = Timings.markerSpreadMs(mission.agents().size(), mission.windowMs());
+      long delayMs = Timings.MARKER_LEAST_DELAY_MS + spreadMs * markerTurn / MARKER_TURNS;
       // Under a sealed off the next marker is far away, unless an event breaks the promise.
-      long dueInMs = mission.endOf(mission.windowOf(nowMs)) + (inCrowd ? 0 : markerDelayMs) - nowMs;
+      long dueInMs = mission.endOf(mission.windowOf(nowMs)) + (inCrowd ? 0 : delayMs) - nowMs;
       long previousDueInMs = dueInMs - mission.windowMs();
       markerAlarm.ringWithin(
           Math.min(previousDueInMs > 0 ? previousDueInMs : dueInMs, CLOCK_CHECK_MS));

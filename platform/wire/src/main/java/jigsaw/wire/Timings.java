@@ -126,6 +126,16 @@ public final class Timings {
   /** With no newer word of what is hot, a fact that is held back could complete a Violation. */
   public static final long HOT_LIFE_MS = 220;
 
+  /** A crowd that stays is proved anew by a window's first events, which markers must not delay. */
+  public static final long MARKER_LEAST_DELAY_MS = 100;
+
+  private static final long LEAST_MARKER_SPREAD_MS = 500;
+
+  /** The Clears follow the last marker, and are due 2 s after the window's end. */
+  private static final long MOST_MARKER_SPREAD_MS = 1000;
+
+  private static final long MARKERS_PER_MS = 15;
+
   /** Whatever could complete a Violation leaves each tier within this. */
   private static final long TIER_BOUND_MS = 250;
 
@@ -152,6 +162,14 @@ public final class Timings {
   }
 
   private Timings() {}
+
+  /**
+   * A fleet's markers fall due together, so they are sent over this long, after the least delay.
+   */
+  public static long markerSpreadMs(int agents, long windowMs) {
+    long wantedMs = Math.min(agents / MARKERS_PER_MS, windowMs / 4);
+    return Math.clamp(wantedMs, LEAST_MARKER_SPREAD_MS, MOST_MARKER_SPREAD_MS);
+  }
 
   private static void require(boolean holds, String relation) {
     if (!holds) {

@@ -12,6 +12,7 @@ import jigsaw.decide.TaskScope;
 import jigsaw.decide.archive.ArchiveRead;
 import jigsaw.decide.region.state.Import;
 import jigsaw.shard.state.Entry;
+import jigsaw.wire.Timings;
 
 /**
  * What waits for a slice: when a leader proposes one, and what it takes. A slice's size never
@@ -45,8 +46,6 @@ final class RoutineQueue {
    * and would be tried again and again.
    */
   private static final long MARKER_GAP_MS = 50;
-
-  private static final long MOST_MARKER_WAIT_MS = 650;
 
   /** A shard that is this late has been down, and its whole fleet is calling in. */
   private static final long OUTAGE_MS = 2000;
@@ -232,7 +231,10 @@ final class RoutineQueue {
 
   private long markersEndMs(long nowMs) {
     long startMs = windowStartMs(nowMs);
-    long latestMs = startMs + Math.min(MOST_MARKER_WAIT_MS, mission().windowMs() / 2);
+    long windowMs = mission().windowMs();
+    long lastSentMs =
+        Timings.MARKER_LEAST_DELAY_MS + Timings.markerSpreadMs(mission().agents().size(), windowMs);
+    long latestMs = startMs + Math.min(lastSentMs + MARKER_GAP_MS, windowMs / 2);
     return Math.clamp(coverageMs + MARKER_GAP_MS, startMs + QUIET_MS, latestMs);
   }
 

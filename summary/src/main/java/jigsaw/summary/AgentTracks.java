@@ -126,7 +126,7 @@ final class AgentTracks {
       Event carried = held(early);
       // It is carried as a mere position, so an early action counts for nothing.
       for (int i = 0; carried != null && i < tracks.length; i++) {
-        tracks[i].fold(DecodedRun.of(agent, carried), null, next);
+        tracks[i].foldStay(DecodedRun.of(agent, carried), next);
       }
     }
   }
@@ -138,9 +138,9 @@ final class AgentTracks {
     }
     path.bridge(fix, next);
     // Its action, if any, has been counted.
-    Event position = fix.asPosition(fix.timeMs());
+    Event position = fix.asStay(fix.timeMs());
     for (Track track : tracks) {
-      track.fold(DecodedRun.of(agent, position), null, next);
+      track.foldStay(DecodedRun.of(agent, position), next);
     }
   }
 

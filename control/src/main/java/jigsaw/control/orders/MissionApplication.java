@@ -28,6 +28,7 @@ import jigsaw.core.change.Stale;
 import jigsaw.core.change.Staleness;
 import jigsaw.core.change.StatedMission;
 import jigsaw.core.log.Event;
+import jigsaw.core.rule.RuleTypes;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Permit;
@@ -110,6 +111,7 @@ public record MissionApplication(
     Growth.refuseRenaming(current, amendment.mission());
     ResumedBases.refuseMoves(mission, amendment.mission(), edgeMs);
     requireSoundPermits(mission, amendment.mission(), edgeMs);
+    requireKnownTypes(amendment.mission());
     long earliestMs = Backdating.earliestMs(current, nowMs);
     if (edgeMs < earliestMs
         && PermitHistory.differs(mission, amendment.mission(), edgeMs, earliestMs)) {
@@ -269,6 +271,17 @@ public record MissionApplication(
         throw new RefusedChangeException(
             "the roster has another state for %s; only 'jigsaw agent stand-down' and 'agent resume' change that"
                 .formatted(name));
+      }
+    }
+  }
+
+  /** Until the upgrade is final, a node may run a release that cannot read a newer type of rule. */
+  private static void requireKnownTypes(Mission mission) {
+    for (RuleSpec rule : mission.rules()) {
+      if (!RuleTypes.of(rule).introducedBy().map(FormatChange::isInUse).orElse(true)) {
+        throw new RefusedChangeException(
+            "%s is a %s rule, which a cluster takes only after 'jigsaw cluster finalize'"
+                .formatted(rule.name(), rule.type()));
       }
     }
   }

@@ -267,8 +267,25 @@ public final class BreachFinder {
     return windows;
   }
 
+  /** The windows that are not known to be broken, and wait for the details of some events. */
+  public RangeSet undecided() {
+    RangeSet windows = new RangeSet();
+    for (PendingRequest pending : pendingRequests.values()) {
+      if (asksForDetails(pending)) {
+        windows.add(pending.firstWindow(), pending.firstWindow());
+      }
+    }
+    return windows;
+  }
+
+  private static boolean asksForDetails(PendingRequest pending) {
+    return pending.eventRequest().asksForDetails();
+  }
+
+  /** Those of the windows that have been found unbroken. */
   public RangeSet withoutBroken(RangeSet windows) {
-    return windows.minus(broken).minus(abandoned);
+    RangeSet found = windows.minus(broken).minus(abandoned);
+    return pendingRequests.isEmpty() ? found : found.minus(undecided());
   }
 
   public boolean isAnyBrokenBefore(long window) {
@@ -361,6 +378,12 @@ public final class BreachFinder {
               ? new PlaceState.Run(shown, end)
               : state.judgeFrom(from, from < settledTo ? Math.min(end, settledTo) : end);
       PlaceState.Finding finding = run.finding();
+      pendingRequests.subMap(from, run.to()).values().removeIf(BreachFinder::asksForDetails);
+      if (finding instanceof PlaceState.Undecided(EventRequest details)) {
+        pendingRequests.put(from, new PendingRequest(details));
+        to = from + 1;
+        continue;
+      }
       to =
           finding instanceof PlaceState.Counted(EventRequest eventRequest)
               ? request(eventRequest, Math.min(end, limit - LIVE_WINDOWS), settledTo)
@@ -382,6 +405,9 @@ public final class BreachFinder {
     early.clear();
     for (Iterator<PendingRequest> all = pendingRequests.values().iterator(); all.hasNext(); ) {
       PendingRequest pending = all.next();
+      if (asksForDetails(pending)) {
+        continue;
+      }
       long from = pending.firstWindow();
       long last = pending.eventRequest().window();
       List<EventRange> events =
@@ -472,7 +498,7 @@ public final class BreachFinder {
    * {@link #judge}.
    */
   public boolean staysUnbroken(long limit) {
-    if (!foreign.isEmpty()) {
+    if (!foreign.isEmpty() || (!pendingRequests.isEmpty() && !undecided().isEmpty())) {
       return false;
     }
     for (long window = changed.nextPresent(0); window < limit; window = changed.nextPresent(0)) {

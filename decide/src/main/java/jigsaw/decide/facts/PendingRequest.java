@@ -77,7 +77,7 @@ public final class PendingRequest {
   }
 
   public boolean gains(EventResponse eventResponse) {
-    if (ofRun && endOf(eventResponse) != toMs) {
+    if (eventRequest.asksForDetails() || (ofRun && endOf(eventResponse) != toMs)) {
       return false;
     }
     EventResponse held = bySquad.get(eventResponse.squad());

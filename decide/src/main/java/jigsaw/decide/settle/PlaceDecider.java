@@ -349,6 +349,7 @@ public final class PlaceDecider {
       pager.saveAgain();
     }
     long unprovedBefore = findings.firstUnproved();
+    RangeSet undecidedBefore = findings.undecided();
     List<ProvedRun> proofs =
         findings.judge(
             now.foreseen(),
@@ -356,6 +357,9 @@ public final class PlaceDecider {
             settlement.settledTo(),
             now.overdue(),
             archiveLoader::atHandTo);
+    if (!undecidedBefore.isEmpty()) {
+      settlement.reviewOnceDecided(undecidedBefore.minus(findings.undecided()));
+    }
     for (ProvedRun proof : proofs) {
       if (proof.from() < settlement.settledTo()) {
         settlement.overturn(proof, offenders, out);

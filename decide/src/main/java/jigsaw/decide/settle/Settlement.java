@@ -250,7 +250,14 @@ final class Settlement {
     }
   }
 
-  /** The same for the windows whose doubt has been narrowed or closed. */
+  /** These windows waited for details, and so were passed over if they were due to settle anew. */
+  void reviewOnceDecided(RangeSet windows) {
+    RangeSet settled = windows.within(0, settledTo - 1);
+    reviews.due().addAll(settled.sharedWith(findings.reserved()));
+    doubted.closed().addAll(settled.sharedWith(doubted.suspect()));
+  }
+
+  /** Settles anew the windows whose doubt has been narrowed or closed. */
   void concludeClosed(WindowProgress now, List<Verdict> out) {
     if (!doubted.closed().isEmpty()) {
       concludeAgain(doubted.closed(), doubted.suspect().copy(), closableTo(now), out);

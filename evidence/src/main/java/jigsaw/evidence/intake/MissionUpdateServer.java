@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.rule.RuleTypes;
 import jigsaw.core.scope.BriefingUpdate;
 import jigsaw.core.spec.Mission;
 import jigsaw.evidence.context.StripeContext;
@@ -31,7 +32,7 @@ final class MissionUpdateServer {
 
   record UpdateSpan(int known, int latest) {}
 
-  private record Choice(UpdateSpan span, List<BitSet> places) {}
+  private record Choice(UpdateSpan span, List<BitSet> places, boolean knowsAllTypes) {}
 
   @SuppressWarnings("ArrayRecordComponent")
   record Update(UpdateSpan span, byte[] common, byte[] own) {}
@@ -92,8 +93,12 @@ final class MissionUpdateServer {
             + mission.rules().stream().mapToInt(rule -> rule.places().size()).sum()
                 / PLACES_A_MICRO;
     BriefingUpdate update = new BriefingUpdate(mission, span.known, agent);
-    return new Update(
-        span, common(new Choice(span, update.due()), update::places), update.roster());
+    Supplier<byte[]> places =
+        session.knowsAllRuleTypes()
+            ? update::places
+            : () -> update.places(rule -> RuleTypes.of(rule).forOlderAgents(rule));
+    Choice choice = new Choice(span, update.due(), session.knowsAllRuleTypes());
+    return new Update(span, common(choice, places), update.roster());
   }
 
   private byte[] common(Choice choice, Supplier<byte[]> encoding) {

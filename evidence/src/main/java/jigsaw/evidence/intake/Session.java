@@ -148,6 +148,10 @@ public final class Session {
     }
   }
 
+  boolean knowsAllRuleTypes() {
+    return version >= FromAgent.VERSION;
+  }
+
   /** An earlier release could not read one, and the cluster may yet go back to that. */
   boolean mayListActions() {
     return granted >= FromAgent.VERSION;

@@ -80,6 +80,8 @@ public enum FormatChange {
   LOST_REPLICAS(4),
   /** A shard gives credit for reports, and urgent facts have a topic of their own. */
   REPORT_CREDIT(4),
+  /** A mission may have the types of rule that name this change, with their facts and requests. */
+  NEW_RULE_TYPES(4),
   /** A shard can be asked which rules have had a fact. */
   MATCHED_RULES(4),
   /** A region tells its neighbours which shared places have too many agents to hint. */

@@ -61,7 +61,8 @@ final class FieldMerge {
             place.merged(one -> Optional.ofNullable(one.terms().hours())).orElse(null),
             permits.isEdited()
                 ? new PermitMerge(fromMs).of(permits)
-                : PermitHistory.during(place.present(), fromMs, Mission.NO_END)));
+                : PermitHistory.during(place.present(), fromMs, Mission.NO_END),
+            place.merged(one -> one.terms().settings())));
   }
 
   /** Takes and gives a row with its area, as {@link MissionItems} holds it. */

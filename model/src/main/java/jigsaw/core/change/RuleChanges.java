@@ -12,12 +12,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.stream.Stream;
 import jigsaw.core.rule.RuleTypes;
 import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Permit;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.SettingValue;
 import jigsaw.core.spec.Span;
 import jigsaw.core.text.Unicode;
 import org.jspecify.annotations.Nullable;
@@ -172,6 +174,16 @@ record RuleChanges(MissionDraft draft, long fromMs) {
     if (!Objects.equals(before.terms().hours(), after.terms().hours())) {
       found.add("its hours");
     }
+    Map<String, SettingValue> own = after.terms().settings().values();
+    Stream.concat(before.terms().settings().values().keySet().stream(), own.keySet().stream())
+        .distinct()
+        .filter(key -> !Objects.equals(before.terms().settings().values().get(key), own.get(key)))
+        .forEach(
+            key ->
+                found.add(
+                    "its %s -> %s"
+                        .formatted(
+                            key, own.containsKey(key) ? own.get(key).inWords() : "the rule's")));
     List<Permit> had = PermitHistory.during(before, fromMs, Mission.NO_END);
     List<Permit> has = PermitHistory.during(after, fromMs, Mission.NO_END);
     had.stream()

@@ -201,6 +201,11 @@ public final class Narrowing {
     if (!rule.hoursOf(place).equals(Hours.ALWAYS)) {
       words.add(rule.hoursOf(place).inBrief());
     }
+    place
+        .terms()
+        .settings()
+        .values()
+        .forEach((key, own) -> words.add("with its own " + key + " of " + own.inWords()));
     return words.toString();
   }
 

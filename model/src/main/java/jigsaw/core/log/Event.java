@@ -109,7 +109,14 @@ public record Event(
     if (timeMs >= fromMs) {
       return this;
     }
-    return hasFix() && !hidesPosition() ? asPosition(fromMs) : null;
+    return hasFix() && !hidesPosition() ? asStay(fromMs) : null;
+  }
+
+  /** What it says of where its agent is from that time on, without any action. An off stays one. */
+  public Event asStay(long fromMs) {
+    return type == EventType.OFF
+        ? off(fromMs, latE7, lonE7, Math.max(value, fromMs + 1)).at(height()).stamped(seq, fromMs)
+        : asPosition(fromMs);
   }
 
   /** The same, which gives no height, at that one. */

@@ -95,6 +95,13 @@ public final class LateRecord {
     return held == null ? event : held;
   }
 
+  /** False only if it holds no record. It needs no label, which a reused view may lack. */
+  public static boolean mayBeOne(EventView event) {
+    // A name could be written with escapes.
+    return event.type() == EventType.OTHER
+        && (event.extra().contains(FIELD) || event.extra().contains("\\u"));
+  }
+
   static boolean isNamedAsOne(Event event) {
     return event.type() == EventType.OTHER && event.label().equals(TYPE);
   }

@@ -16,6 +16,14 @@ public interface FoldSink {
     fact(fact);
   }
 
+  /**
+   * Whether it takes details along with their summaries, and so never asks for them. That suits a
+   * decider in the same process, whose logs may not be at hand later. It changes no verdict.
+   */
+  default boolean takesDetails() {
+    return false;
+  }
+
   void doubt(Doubt doubt);
 
   void breach(Breach breach);

@@ -95,9 +95,22 @@ public interface Renumbering {
 
   default EventRequest of(EventRequest request) {
     return switch (request) {
-      case EventRequest(int _, int _, long window, long fromMs, long toMs, var squads) ->
+      case EventRequest(
+              int _,
+              int _,
+              long window,
+              long fromMs,
+              long toMs,
+              var squads,
+              var events) ->
           new EventRequest(
-              rule(), place(), window, fromMs, toMs, squads.stream().map(this::squad).toList());
+              rule(),
+              place(),
+              window,
+              fromMs,
+              toMs,
+              squads.stream().map(this::squad).toList(),
+              ofEvents(events));
     };
   }
 

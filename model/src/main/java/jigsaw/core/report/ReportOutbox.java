@@ -24,6 +24,19 @@ public final class ReportOutbox implements FoldSink {
   private final Map<BreachKey, Breach> breaches = new LinkedHashMap<>();
   private final Map<Integer, Coverage> coverage = new LinkedHashMap<>();
   private final Map<Integer, Outline> outlines = new LinkedHashMap<>();
+  private boolean takesDetails;
+
+  /** One for a decider in the same process. See {@link #takesDetails}. */
+  public static ReportOutbox withDetails() {
+    ReportOutbox outbox = new ReportOutbox();
+    outbox.takesDetails = true;
+    return outbox;
+  }
+
+  @Override
+  public boolean takesDetails() {
+    return takesDetails;
+  }
 
   @Override
   public void fact(Fact fact) {

@@ -79,7 +79,7 @@ public interface PlaceState {
   /** Judges a window, and as many of the next before {@code end} as its finding also holds for. */
   default Run judgeFrom(long window, long end) {
     Finding finding = judge(window);
-    boolean alone = end == window + 1 || finding instanceof Counted;
+    boolean alone = end == window + 1 || finding instanceof Counted || finding instanceof Undecided;
     return new Run(finding, alone ? window + 1 : Math.min(end, alikeTo(window)));
   }
 
@@ -171,7 +171,7 @@ public interface PlaceState {
   /** The finding holds for each of the judged windows before {@code to}. */
   record Run(@Nullable Finding finding, long to) {}
 
-  /** The rule is broken. */
+  /** The rule is broken, or may be. */
   sealed interface Finding {}
 
   /** These events prove it. */
@@ -179,6 +179,12 @@ public interface PlaceState {
 
   /** The totals prove it; the squads must name events that add up to the place's limit. */
   record Counted(EventRequest eventRequest) implements Finding {}
+
+  /**
+   * The summaries cannot tell. The window stays open until the squads have reported the details of
+   * the request's events, and is then judged again.
+   */
+  record Undecided(EventRequest eventRequest) implements Finding {}
 
   /**
    * The rule breaks when {@code used} reaches {@code breaksAt}; {@code close} is worth a warning.

@@ -52,7 +52,7 @@ public final class Rule {
     this.spans = spec.places().stream().map(PlaceSpec::span).toArray(Span[]::new);
     this.addedPlaces =
         IntStream.range(0, spans.length).filter(place -> spans[place].changeNumber() > 0).toArray();
-    this.withinMs = spec.withinMs();
+    this.withinMs = type.withinMs(spec);
     this.narrowing = new Narrowing(mission, spec);
     this.filter = narrowing.appliedTo(type.filter(mission, index, places));
     this.lookbackMs =
@@ -156,7 +156,7 @@ public final class Rule {
     return Arrays.stream(addedPlaces).filter(place -> spans[place].changeNumber() > changeNumber);
   }
 
-  /** The lookback as stated, or 0 if it has none. */
+  /** The lookback if no clock is off, or 0 if it has none. */
   public long withinMs() {
     return withinMs;
   }

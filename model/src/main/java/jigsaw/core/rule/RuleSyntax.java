@@ -17,6 +17,14 @@ public record RuleSyntax(
     return !limitKey.isEmpty();
   }
 
+  /** The settings for which a feature may have values of its own. */
+  public List<Setting.Distance> distances() {
+    return settings.stream()
+        .filter(Setting.Distance.class::isInstance)
+        .map(Setting.Distance.class::cast)
+        .toList();
+  }
+
   public List<String> keys() {
     List<String> keys = new ArrayList<>(List.of("name", "type", "places", "scope"));
     keys.addAll(List.of(Settings.AGENTS, Settings.HEIGHTS, Settings.DURING));

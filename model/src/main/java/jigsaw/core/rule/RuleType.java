@@ -2,6 +2,8 @@ package jigsaw.core.rule;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.filter.Filter;
 import jigsaw.core.geo.Places;
 import jigsaw.core.spec.Mission;
@@ -19,6 +21,26 @@ public interface RuleType {
   /** By key, why settings that are each sound make no rule together. */
   default Map<String, String> flaws(RuleSpec rule) {
     return Map.of();
+  }
+
+  /** How far before a window its pieces can lie, if no clock is off. */
+  default long withinMs(RuleSpec rule) {
+    return rule.withinMs();
+  }
+
+  /**
+   * The change of format that a cluster must have finalized before it takes such a rule, if any.
+   */
+  default Optional<FormatChange> introducedBy() {
+    return Optional.empty();
+  }
+
+  /**
+   * A rule with the same places that an agent can read if it does not know this type. An agent goes
+   * by the rules only to tell which of its events are urgent.
+   */
+  default RuleSpec forOlderAgents(RuleSpec rule) {
+    return rule;
   }
 
   /** The patterns that the rule states. A new rule is refused if no event could match one. */

@@ -1,6 +1,8 @@
 package jigsaw.core.rule;
 
 import java.util.Map;
+import java.util.OptionalDouble;
+import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.SettingValue;
 import jigsaw.core.spec.Settings;
@@ -53,4 +55,24 @@ public sealed interface Setting {
           : Map.of();
     }
   }
+
+  /**
+   * A distance with its unit, for which a feature's property of the same name can stand.
+   *
+   * @param required whether each place must have one, of its own or from its rule
+   */
+  record Distance(String key, boolean required) implements Setting {
+    public OptionalDouble at(RuleSpec rule, PlaceSpec place) {
+      return in(rule.asAt(place));
+    }
+
+    public OptionalDouble in(RuleSpec rule) {
+      return rule.settings().values().get(key) instanceof SettingValue.Metres(double metres)
+          ? OptionalDouble.of(metres)
+          : OptionalDouble.empty();
+    }
+  }
+
+  /** Different tags, which may be left out. They are checked with the roster. */
+  record Tags(String key) implements Setting {}
 }

@@ -15,6 +15,14 @@ public interface Track {
   void fold(DecodedRun run, @Nullable EventView before, @Nullable EventView after);
 
   /**
+   * Folds the stay from an earlier fix to the next event. The run holds only a copy of that fix,
+   * which is no new event, and may be dated at the moment when the agent began to count.
+   */
+  default void foldStay(DecodedRun copy, EventView next) {
+    fold(copy, null, next);
+  }
+
+  /**
    * Reads a little of all that the next run will need, and returns any number that depends on it.
    * The processor then waits for that memory all at once, and not piece by piece.
    */

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.change.MissionUpdate;
@@ -66,7 +67,13 @@ public final class BriefingUpdate {
   }
 
   public byte[] places() {
+    return places(UnaryOperator.identity());
+  }
+
+  /** The same, with each rule restated for an agent that could not read it. */
+  public byte[] places(UnaryOperator<RuleSpec> restated) {
     Mission news = Briefing.placesOf(latest, (rule, place) -> due.get(rule).get(place));
+    news = news.withRules(news.rules().stream().map(restated).toList());
     return new ByteWriter().u8(VERSION).blob(MissionUpdate.deflated(news)).toBytes();
   }
 

@@ -12,8 +12,13 @@ import org.locationtech.jts.io.WKBWriter;
  *
  * @param layers its own heights, or none if its rule's apply
  * @param hours its own, or null if its rule's apply
+ * @param settings its own values for some of its rule's settings
  */
-public record PlaceTerms(List<Layer> layers, @Nullable Hours hours, List<Permit> permits) {
+public record PlaceTerms(
+    List<Layer> layers, @Nullable Hours hours, List<Permit> permits, Settings settings) {
+  /** It stands where the flag for the hours would, and puts the settings first. */
+  private static final int HAS_SETTINGS = 2;
+
   public static final PlaceTerms NONE = new PlaceTerms(List.of(), null, List.of());
 
   /**
@@ -27,8 +32,16 @@ public record PlaceTerms(List<Layer> layers, @Nullable Hours hours, List<Permit>
     permits = Permit.joined(permits);
   }
 
+  public PlaceTerms(List<Layer> layers, @Nullable Hours hours, List<Permit> permits) {
+    this(layers, hours, permits, Settings.NONE);
+  }
+
   public PlaceTerms withPermits(List<Permit> newPermits) {
-    return new PlaceTerms(layers, hours, newPermits);
+    return new PlaceTerms(layers, hours, newPermits, settings);
+  }
+
+  public PlaceTerms withSettings(Settings own) {
+    return new PlaceTerms(layers, hours, permits, own);
   }
 
   public void write(ByteWriter out) {
@@ -38,6 +51,10 @@ public record PlaceTerms(List<Layer> layers, @Nullable Hours hours, List<Permit>
           layer.band.write(to);
           to.blob(layer.outline == null ? new byte[0] : new WKBWriter().write(layer.outline));
         });
+    if (!settings.equals(Settings.NONE)) {
+      // Only the rules of FormatChange.NEW_RULE_TYPES have any.
+      settings.writeOwn(out.u8(HAS_SETTINGS));
+    }
     out.bool(hours != null);
     if (hours != null) {
       hours.write(out);
@@ -46,8 +63,9 @@ public record PlaceTerms(List<Layer> layers, @Nullable Hours hours, List<Permit>
   }
 
   static PlaceTerms read(ByteReader in) {
-    return new PlaceTerms(
-        in.list(PlaceTerms::readLayer), in.bool() ? Hours.read(in) : null, in.list(Permit::read));
+    List<Layer> layers = in.list(PlaceTerms::readLayer);
+    Settings own = in.skipIfNext(HAS_SETTINGS) ? Settings.NONE.withOwn(in) : Settings.NONE;
+    return new PlaceTerms(layers, in.bool() ? Hours.read(in) : null, in.list(Permit::read), own);
   }
 
   private static Layer readLayer(ByteReader in) {

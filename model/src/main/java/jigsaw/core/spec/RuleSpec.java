@@ -1,6 +1,7 @@
 package jigsaw.core.spec;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -61,7 +62,17 @@ public record RuleSpec(
 
   /** An agent counts only if it has one of these tags, unless there are none. */
   public List<String> tags() {
-    return settings.names(Settings.AGENTS);
+    List<String> tags = settings.names(Settings.AGENTS);
+    return tags.isEmpty() ? settings.names(Settings.BETWEEN) : tags;
+  }
+
+  /** The rule with those of its settings replaced for which the place has values of its own. */
+  public RuleSpec asAt(PlaceSpec place) {
+    RuleSpec there = this;
+    for (Map.Entry<String, SettingValue> own : place.terms().settings().values().entrySet()) {
+      there = there.with(own.getKey(), own.getValue());
+    }
+    return there;
   }
 
   /** The layers of one of its places: the place's own, or else the rule's. None bounds nothing. */

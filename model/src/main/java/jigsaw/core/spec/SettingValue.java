@@ -1,5 +1,6 @@
 package jigsaw.core.spec;
 
+import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ public sealed interface SettingValue {
       case Kinds.FORM -> new Kinds(in.list(ByteReader::text));
       case Heights.FORM -> new Heights(HeightBand.read(in));
       case During.FORM -> new During(Hours.read(in));
+      case Metres.FORM -> new Metres(in.float64());
       case Word.FORM -> new Word(in.text());
       case Fields.FORM ->
           new Fields(
@@ -144,6 +146,21 @@ public sealed interface SettingValue {
     @Override
     public void write(ByteWriter out) {
       out.u8(FORM).list(values.entrySet(), (one, to) -> to.text(one.getKey()).text(one.getValue()));
+    }
+  }
+
+  /** A distance. */
+  record Metres(double metres) implements SettingValue {
+    private static final int FORM = 7;
+
+    @Override
+    public String inWords() {
+      return BigDecimal.valueOf(metres).stripTrailingZeros().toPlainString() + "m";
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      out.u8(FORM).float64(metres);
     }
   }
 }

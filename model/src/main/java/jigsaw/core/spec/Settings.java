@@ -20,8 +20,11 @@ public record Settings(Map<String, SettingValue> values) {
   /** The data kinds that the rule is about. */
   public static final String KINDS = "kinds";
 
-  /** The tags of the agents that count. Any rule may have this and the next two. */
+  /** The tags of the agents that count. Any rule may have this, heights and hours. */
   public static final String AGENTS = "agents";
+
+  /** In place of {@link #AGENTS}, the two tags that the agents of a pair must have between them. */
+  public static final String BETWEEN = "between";
 
   public static final String HEIGHTS = "heights";
   public static final String DURING = "during";

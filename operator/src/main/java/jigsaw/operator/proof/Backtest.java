@@ -67,7 +67,7 @@ public final class Backtest {
   private final long fromMs;
   private final long toMs;
   private final Decider decider;
-  private final ReportOutbox outbox = new ReportOutbox();
+  private final ReportOutbox outbox = ReportOutbox.withDetails();
   private final RangeSet lostTimes = new RangeSet();
   private final List<SquadFold> folds;
   private final Predicate<Marker> signed;

@@ -27,7 +27,7 @@ final class ProofFold implements EventSource {
   private final Predicate<Marker> unrevoked;
   private final RangeSet requested;
   private final Consumer<Report> reports;
-  private final ReportOutbox outbox = new ReportOutbox();
+  private final ReportOutbox outbox = ReportOutbox.withDetails();
   private final Map<Integer, SquadFold> folds = new HashMap<>();
   private final Map<Integer, List<EventBatch>> recent = new HashMap<>();
   private ToLongFunction<Marker> keyGoodUntilMs = _ -> 0;

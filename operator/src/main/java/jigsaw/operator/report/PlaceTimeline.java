@@ -35,13 +35,13 @@ final class PlaceTimeline {
     String terms() {
       String narrowing = Narrowing.inWords(rule(), place());
       return "Broken if "
-          + RuleTypes.of(rule()).describeViolation(rule(), place().limit())
+          + RuleTypes.of(rule()).describeViolation(rule().asAt(place()), place().limit())
           + (narrowing.isEmpty() ? "" : " (" + narrowing + ")");
     }
 
     /** Words may abridge, so they cannot tell this. */
     boolean hasTermsOf(Version other) {
-      return rule().bare().equals(other.rule().bare())
+      return rule().asAt(place()).bare().equals(other.rule().asAt(other.place()).bare())
           && place().limit() == other.place().limit()
           && rule().layersOf(place()).equals(other.rule().layersOf(other.place()))
           && rule().hoursOf(place()).equals(other.rule().hoursOf(other.place()));

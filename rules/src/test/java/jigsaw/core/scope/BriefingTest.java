@@ -6,9 +6,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.region.MissionSplit;
+import jigsaw.core.rule.RuleTypes;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
@@ -16,6 +18,8 @@ import jigsaw.core.spec.MissionCodec;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.SettingValue;
+import jigsaw.core.spec.Settings;
 import org.junit.jupiter.api.Test;
 
 class BriefingTest {
@@ -71,6 +75,37 @@ class BriefingTest {
     assertThat(MissionCodec.encode(new Briefing(large, W_2).mission()))
         .isEqualTo(MissionCodec.encode(known.mission()));
     assertThat(change(large)).isLessThan(500);
+  }
+
+  @Test
+  void anOlderRobotIsToldOfANewTypeOfRuleAsOneThatItKnows() {
+    RuleSpec apart =
+        new RuleSpec(
+                "apart",
+                "separation",
+                RuleSpec.Scope.REACH,
+                first.rules().getLast().places(),
+                Settings.NONE,
+                0)
+            .with("at_least", new SettingValue.Metres(20))
+            .withEachPlace(place -> place.withLimit(0));
+    Mission stated =
+        first.withRules(Stream.concat(first.rules().stream(), Stream.of(apart)).toList());
+    BriefingUpdate update =
+        new BriefingUpdate(
+            Amendment.apply(first, stated, first.startsMs() + 60_000).mission(), 0, W_2);
+    byte[] places = update.places(rule -> RuleTypes.of(rule).forOlderAgents(rule));
+
+    RuleSpec told =
+        BriefingUpdate.apply(
+                known, new ByteWriter().raw(places).raw(update.roster()).toBytes(), false)
+            .mission()
+            .rules()
+            .getLast();
+
+    assertThat(told.type()).isEqualTo("occupancy");
+    assertThat(told.settings()).isEqualTo(Settings.NONE);
+    assertThat(told.places()).map(PlaceSpec::name).containsExactly("border");
   }
 
   /** Returns the bytes that it took on the radio. */

@@ -62,6 +62,7 @@ final class EventRequester {
   private final Loop loop;
   private final Consumer<EventRequest> askGuests;
   private final AnticipatedProofs anticipated;
+  private final DetailRequests details = new DetailRequests(this::send);
   private final Map<Key, Open> open = new LinkedHashMap<>();
 
   /** The responses that prove a live window, or one that is about to begin. */
@@ -160,6 +161,10 @@ final class EventRequester {
   /** Any second of a window whose total is reached proves it, so the first event request stands. */
   private Key ask(EventRequest eventRequest, boolean early) {
     Key key = new Key(eventRequest.rule(), eventRequest.place(), eventRequest.window());
+    if (eventRequest.asksForDetails()) {
+      details.ask(eventRequest, state.config().rules().roster(), loop.monotonicNanos());
+      return key;
+    }
     Open one = open.get(key);
     if (one == null || (!early && hasFailedEarly(one, eventRequest))) {
       one = new Open(eventRequest, early);

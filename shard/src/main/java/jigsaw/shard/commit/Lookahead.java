@@ -129,6 +129,7 @@ final class Lookahead {
       for (PlaceState.Finding finding : forecast.findings()) {
         switch (finding) {
           case PlaceState.Proved _ -> sendAhead(place, proving::add);
+          case PlaceState.Undecided(EventRequest details) -> requestEvents.accept(details);
           case PlaceState.Counted(EventRequest eventRequest) -> requestEvents.accept(eventRequest);
         }
       }

@@ -179,7 +179,7 @@ public final class Crossing {
         .filter(isDelegate.negate())
         .filter(squad -> homes.isGuestSquad(rules.roster().squadName(squad)))
         .collect(Collectors.groupingBy(squad -> homes.homeOfSquad(rules.roster().squadName(squad))))
-        .forEach((home, squads) -> laneFrom(home).ask(request.to(squads)));
+        .forEach((home, squads) -> laneFrom(home).ask(request.to(squads, rules.roster())));
   }
 
   /** Takes any answer of this region's squads. */

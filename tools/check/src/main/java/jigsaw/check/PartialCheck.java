@@ -57,7 +57,7 @@ public final class PartialCheck {
   public Answer answer(int rule, int place, long aboutMs, long nowMs) {
     Rulebook rulebook = new Rulebook(mission);
     Roster roster = rulebook.roster();
-    ReportOutbox outbox = new ReportOutbox();
+    ReportOutbox outbox = ReportOutbox.withDetails();
     List<SquadFold> folds =
         IntStream.range(0, roster.squadCount())
             .mapToObj(squad -> new SquadFold(rulebook, squad, new Heard(), outbox))

@@ -50,7 +50,7 @@ public final class SteppedCheck {
             .mapToObj(agent -> new RecordedLog(agent, rulebook.mission().windowMs()))
             .toList();
     for (int squad = 0; squad < roster.squadCount(); squad++) {
-      ReportOutbox outbox = new ReportOutbox();
+      ReportOutbox outbox = ReportOutbox.withDetails();
       squads.add(
           new Squad(new SquadFold(rulebook, squad, new Kept(), outbox), outbox, new DecodedRun()));
     }

@@ -210,18 +210,16 @@ final class MissionReader {
     Path file = rule.file("places");
     List<PlaceSpec> rulePlaces =
         file == null ? List.of() : places.read(file, syntax, limit, PlaceChoices.of(rule));
-    rulePlaces.stream()
-        .filter(place -> place.limit() == PlacesReader.NO_LIMIT)
-        .findFirst()
-        .ifPresent(
-            place ->
-                rule.error(
-                    syntax.limitKey(),
-                    "'"
-                        + syntax.limitKey()
-                        + "' is missing, and the feature '"
-                        + place.name()
-                        + "' has none of its own"));
+    refuseAny(rule, syntax.limitKey(), rulePlaces, place -> place.limit() == PlacesReader.NO_LIMIT);
+    for (Setting.Distance distance : syntax.distances()) {
+      if (distance.required() && !rule.mentions(distance.key())) {
+        refuseAny(
+            rule,
+            distance.key(),
+            rulePlaces,
+            place -> !place.terms().settings().values().containsKey(distance.key()));
+      }
+    }
     RuleSpec spec =
         new RuleSpec(
             name, syntax.type(), scope, rulePlaces, settings, syntax.hasLimit() ? limit : 0);
@@ -229,6 +227,19 @@ final class MissionReader {
     flaws.forEach((key, cause) -> rule.error(key, key + ": " + cause));
     sectionOfRule.put(name, rule);
     return flaws.isEmpty() ? Optional.of(spec) : Optional.empty();
+  }
+
+  private static void refuseAny(
+      YamlSection rule, String key, List<PlaceSpec> places, Predicate<PlaceSpec> lacksIt) {
+    places.stream()
+        .filter(lacksIt)
+        .findFirst()
+        .ifPresent(
+            place ->
+                rule.error(
+                    key,
+                    "'%s' is missing, and the feature '%s' has none of its own"
+                        .formatted(key, place.name())));
   }
 
   private void refuseUnmatchable(List<RuleSpec> rules, List<AgentSpec> agents) {
@@ -276,6 +287,15 @@ final class MissionReader {
           Optional.of(rule.optional(key, Values::name, fallback))
               .filter(word -> !word.equals(fallback))
               .map(SettingValue.Word::new);
+      case Setting.Distance(String key, _) ->
+          rule.mentions(key)
+              ? Optional.of(
+                  new SettingValue.Metres(rule.optional(key, Values::positiveMetres, 1.0)))
+              : Optional.empty();
+      case Setting.Tags(String key) ->
+          rule.mentions(key)
+              ? Optional.of(new SettingValue.Kinds(names(rule, key, "tag", ruleOfTag)))
+              : Optional.empty();
       case Setting.Fields(String key) -> rule.nested(key, MissionReader::fields);
       case Setting.Kinds(String key) ->
           Optional.of(new SettingValue.Kinds(names(rule, key, "kind", ruleOfKind)));
@@ -319,10 +339,11 @@ final class MissionReader {
           String nobody = "no agent carries the %s '%s'".formatted(what, name);
           if (meant != null) {
             blamed.add(meant);
-            rule.error(key, nobody + "; did you mean '" + meant + "', as in the roster?");
+            rule.error(
+                keyIn(rule, key), nobody + "; did you mean '" + meant + "', as in the roster?");
           } else if (!carried.contains(name)) {
             rule.note(
-                key,
+                keyIn(rule, key),
                 nobody
                     + (key.equals(Settings.KINDS) && !rule.mentions("any")
                         ? ", so agents within their limits cannot break this rule"
@@ -351,12 +372,18 @@ final class MissionReader {
     ruleOfTag.forEach(
         (tag, rule) -> {
           if (names.contains(Spelling.plain(tag)) && !carried.contains(tag)) {
+            String key = keyIn(rule, Settings.AGENTS);
             rule.error(
-                Settings.AGENTS,
-                "'agents' takes tags, and '%s' is the name of an agent, squad or region; add it to those agents' 'tags'"
-                    .formatted(tag));
+                key,
+                "'%s' takes tags, and '%s' is the name of an agent, squad or region; add it to those agents' 'tags'"
+                    .formatted(key, tag));
           }
         });
+  }
+
+  /** The key under which the rule has what is usually under that one. */
+  private static String keyIn(YamlSection rule, String usual) {
+    return !rule.mentions(usual) && rule.mentions(Settings.BETWEEN) ? Settings.BETWEEN : usual;
   }
 
   private static SettingValue fields(JsonNode json) {

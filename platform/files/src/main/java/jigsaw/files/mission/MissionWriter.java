@@ -103,6 +103,7 @@ final class MissionWriter {
       case SettingValue.Length(long ms) -> json.put(key, Durations.format(ms));
       case SettingValue.Heights(HeightBand band) -> json.set(key, HeightsJson.write(band));
       case SettingValue.During(Hours hours) -> json.set(key, HoursJson.write(hours));
+      case SettingValue.Metres metres -> json.put(key, metres.inWords());
       case SettingValue.Word(String word) -> json.put(key, word);
       case SettingValue.Fields(var values) -> values.forEach(json.putObject(key)::put);
       case SettingValue.Whole(long number) -> json.put(key, number);
@@ -155,6 +156,7 @@ final class MissionWriter {
       if (!limitKey.isEmpty() && place.limit() != defaultLimit) {
         properties.put(limitKey, place.limit());
       }
+      place.terms().settings().values().forEach((key, own) -> writeSetting(key, own, properties));
       if (!place.region().isEmpty()) {
         properties.put(PlacesReader.REGION, place.region());
       }

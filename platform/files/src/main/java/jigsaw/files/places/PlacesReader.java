@@ -2,15 +2,22 @@ package jigsaw.files.places;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import jigsaw.core.rule.RuleSyntax;
+import jigsaw.core.rule.Setting;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.PlaceTerms;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.SettingValue;
+import jigsaw.core.spec.Settings;
 import jigsaw.files.text.FileProblems;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Spelling;
@@ -57,6 +64,7 @@ public final class PlacesReader {
     if (rule.hasLimit()) {
       wanted.add(rule.limitKey());
     }
+    rule.distances().forEach(distance -> wanted.add(distance.key()));
     Set<String> asked = new HashSet<>();
     for (int i = 0; i < features.size(); i++) {
       FeatureFile.Feature feature = features.get(i);
@@ -95,9 +103,10 @@ public final class PlacesReader {
         ShapeReader parts = new ShapeReader(choices, _ -> {});
         PlaceTerms terms =
             FeatureTerms.read(
-                feature.json(),
-                choices,
-                part -> Shapes.widened(parts.area(part), feature.datumErrorM()));
+                    feature.json(),
+                    choices,
+                    part -> Shapes.widened(parts.area(part), feature.datumErrorM()))
+                .withSettings(distances(feature.json(), rule));
         // An export states only the layers' outlines, which must give the very same shape.
         shape =
             terms.layers().size() > 1
@@ -170,10 +179,23 @@ public final class PlacesReader {
   }
 
   private static long limit(JsonNode feature, RuleSyntax rule, long ruleLimit) {
-    if (!rule.hasLimit()) {
-      return 0;
+    return rule.hasLimit()
+        ? own(feature, rule.limitKey(), text -> Values.integer(text, rule.minLimit()))
+            .orElse(ruleLimit)
+        : 0;
+  }
+
+  private static Settings distances(JsonNode feature, RuleSyntax rule) {
+    Map<String, SettingValue> values = new HashMap<>();
+    for (Setting.Distance distance : rule.distances()) {
+      own(feature, distance.key(), Values::positiveMetres)
+          .ifPresent(metres -> values.put(distance.key(), new SettingValue.Metres(metres)));
     }
-    String key = rule.limitKey();
+    return new Settings(values);
+  }
+
+  /** The feature's own value for one of its rule's keys, if it has one. */
+  private static <T> Optional<T> own(JsonNode feature, String key, Function<String, T> parse) {
     JsonNode properties = feature.path("properties");
     JsonNode own = properties.path(key);
     if (feature.hasNonNull(key) && !feature.path(key).equals(own)) {
@@ -187,10 +209,10 @@ public final class PlacesReader {
         throw new IllegalArgumentException(
             "it has the property '" + typed + "'; did you mean '" + key + "'?");
       }
-      return ruleLimit;
+      return Optional.empty();
     }
     try {
-      return Values.integer(own.isString() ? own.asString() : own.toString(), rule.minLimit());
+      return Optional.of(parse.apply(own.isString() ? own.asString() : own.toString()));
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(key + ": " + e.getMessage(), e);
     }

@@ -60,6 +60,20 @@ public final class Values {
     return atMost(Lengths.metres(text, Lengths.Unit.M), 40_000_000);
   }
 
+  /** The same for a rule's bound, which must be positive and must name its unit. */
+  public static double positiveMetres(String text) {
+    double metres = metres(text);
+    if (!text.strip().matches(".*\\p{L}")) {
+      throw new IllegalArgumentException(
+          "'%1$s' has no unit; write a distance such as %1$sm or %1$sft".formatted(text.strip()));
+    }
+    if (metres <= 0) {
+      throw new IllegalArgumentException(
+          "it must be more than 0m, or nothing could break the rule");
+    }
+    return metres;
+  }
+
   /** A duration of at least one second, and a whole number of them. */
   public static long wholeSecondsMs(String text) {
     long lengthMs = Durations.parse(withOneReading(text));

@@ -236,7 +236,7 @@ public final class VerdictText {
     PlaceSpec place = rule.places().get(verdict.place());
     return WithheldMission.isBare(place)
         ? ""
-        : RuleTypes.of(rule).describeViolation(rule, place.limit());
+        : RuleTypes.of(rule).describeViolation(rule.asAt(place), place.limit());
   }
 
   private static String breach(Limit limit, AgentSpec agent) {

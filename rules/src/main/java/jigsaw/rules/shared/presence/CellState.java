@@ -107,14 +107,7 @@ final class CellState implements PlaceState, Outlook {
   public void findPromisesSettledBy(Fact fact, Span ended, Span proved) {
     Presence presence = (Presence) fact;
     for (Stay held : promisesOf(presence.agent())) {
-      for (Stay stay : presence.stays()) {
-        Stay both = held.beside(stay);
-        if (both.lastSeq() > held.lastSeq() || both.toMs() < held.toMs()) {
-          ended.accept(held.provedToMs(), held.toMs() - 1);
-        } else if (both.provedToMs() > held.provedToMs()) {
-          proved.accept(held.provedToMs(), both.provedToMs() - 1);
-        }
-      }
+      held.findPromiseSettledBy(presence.stays(), ended, proved);
     }
   }
 

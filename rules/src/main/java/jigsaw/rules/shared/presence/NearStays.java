@@ -90,7 +90,8 @@ final class NearStays {
     Box flown = new Box(south, north, west, east).grown(radiusM);
     for (int cell : rule.places().touching(flown, firstMs)) {
       List<Stay> stays = new Walk(agent, cell, limits, radiusM).along(events, untilMs, opening);
-      if (!stays.isEmpty() && !summary.isFencedOff(cell, limits, events)) {
+      if (!stays.isEmpty()
+          && !StaySummary.isFencedOff(rule, summary.reach(), cell, limits, events)) {
         found.accept(Presence.of(rule, cell, agent, stays));
       }
     }

@@ -3,12 +3,10 @@ package jigsaw.rules.shared.presence;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.rule.NearMisses.CloseWindows;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.spec.Mission;
-import jigsaw.core.verdict.Missing;
 import jigsaw.rules.shared.presence.CellState.Visit;
 
 /**
@@ -61,27 +59,10 @@ record PromisedStays(Rule rule, CellState logged, CellState near) {
           for (Visit promise : promises) {
             RangeSet windows = windowsOf(promise.stay(), from, to);
             if (promise.agent() == piece.agent() && !windows.isEmpty()) {
-              found.accept(windows.first(0), windows.max() + 1, awaited(promise));
+              found.accept(
+                  windows.first(0), windows.max() + 1, promise.stay().awaitedOf(promise.agent()));
             }
           }
         });
-  }
-
-  /** What is missing is whatever the agent signs after its off. */
-  private static Missing awaited(Visit promise) {
-    Stay stay = promise.stay();
-    return FormatChange.PARKED_CAUSE.isInUse()
-        ? new Missing(
-            promise.agent(),
-            stay.lastSeq() + 1,
-            Missing.OPEN,
-            stay.provedToMs(),
-            Missing.Cause.PARKED)
-        : new Missing(
-            promise.agent(),
-            stay.lastSeq(),
-            stay.lastSeq(),
-            stay.provedToMs(),
-            Missing.Cause.TOO_CLOSE);
   }
 }

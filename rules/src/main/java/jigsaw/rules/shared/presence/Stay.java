@@ -5,14 +5,19 @@ import java.util.List;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.FormatChange;
+import jigsaw.core.log.Event;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Columns;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.report.LaterOrders;
 import jigsaw.core.report.ServingTimes;
+import jigsaw.core.rule.PlaceState;
+import jigsaw.core.rule.Promise;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.StandDowns;
+import jigsaw.core.verdict.Missing;
 
 /**
  * An agent's presence in a cell during {@code [fromMs, toMs)}. An instant lasts 1 ms.
@@ -26,7 +31,7 @@ import jigsaw.core.spec.StandDowns;
  * @param carried whether it is one of {@link CarriedStays}. Any other ends at a stand-down, since
  *     its squad may not have heard of that, and may have proved it across a silence
  */
-record Stay(
+public record Stay(
     long fromMs,
     long seenToMs,
     long provedToMs,
@@ -62,12 +67,26 @@ record Stay(
   }
 
   /** One that events show from end to end. */
-  Stay(long fromMs, long toMs, long firstSeq, long lastSeq, boolean open) {
+  public Stay(long fromMs, long toMs, long firstSeq, long lastSeq, boolean open) {
     this(fromMs, toMs, toMs, toMs, firstSeq, lastSeq, open, 0);
   }
 
+  /** The stay that a marker proves after its agent's last event, and that an off promises. */
+  public static Stay after(Event last, Promise promise, boolean open) {
+    long seenToMs = last.timeMs() + 1;
+    return new Stay(
+        last.timeMs(),
+        seenToMs,
+        Math.max(seenToMs, promise.markedMs()),
+        promise.untilMs(),
+        last.seq(),
+        last.seq(),
+        open,
+        promise.vouchedIn());
+  }
+
   /** Adds the stay to a list in time order, joined with those that the same events continue. */
-  static void addTo(List<Stay> stays, Stay added) {
+  public static void addTo(List<Stay> stays, Stay added) {
     int at = stays.size();
     for (int i = at - 1; i >= 0 && stays.get(i).toMs >= added.fromMs; i--) {
       if (stays.get(i).touches(added)) {
@@ -104,12 +123,32 @@ record Stay(
         carried);
   }
 
-  boolean hasPromise() {
+  public boolean hasPromise() {
     return provedToMs < toMs;
   }
 
+  /** See {@link PlaceState#findPromisesSettledBy}. The others are the same agent's. */
+  public void findPromiseSettledBy(
+      List<Stay> others, PlaceState.Span ended, PlaceState.Span proved) {
+    for (Stay other : hasPromise() ? others : List.<Stay>of()) {
+      Stay both = beside(other);
+      if (both.lastSeq > lastSeq || both.toMs < toMs) {
+        ended.accept(provedToMs, toMs - 1);
+      } else if (both.provedToMs > provedToMs) {
+        proved.accept(provedToMs, both.provedToMs - 1);
+      }
+    }
+  }
+
+  /** What a window lacks that its promise would break: whatever the agent signs after its off. */
+  public Missing awaitedOf(int agent) {
+    return FormatChange.PARKED_CAUSE.isInUse()
+        ? new Missing(agent, lastSeq + 1, Missing.OPEN, provedToMs, Missing.Cause.PARKED)
+        : new Missing(agent, lastSeq, lastSeq, provedToMs, Missing.Cause.TOO_CLOSE);
+  }
+
   /** Without its promise. */
-  Stay proved() {
+  public Stay proved() {
     return promisedOnlyUntil(provedToMs);
   }
 
@@ -129,7 +168,7 @@ record Stay(
   }
 
   /** Without what was only promised for that time or later. */
-  Stay promisedOnlyUntil(long timeMs) {
+  public Stay promisedOnlyUntil(long timeMs) {
     long endMs = Math.max(seenToMs, timeMs);
     return toMs <= endMs
         ? this
@@ -146,7 +185,7 @@ record Stay(
   }
 
   /** Without what was promised for a time outside the agent's service. */
-  Stay inService(Mission mission, int agent) {
+  public Stay inService(Mission mission, int agent) {
     return promisedOnlyUntil(mission.service(agent).leavesMs());
   }
 
@@ -172,7 +211,7 @@ record Stay(
   }
 
   /** The part in the serving period in which it begins, unless the agent was stood down then. */
-  List<Stay> inFirstServingPeriod(StandDowns standDowns) {
+  public List<Stay> inFirstServingPeriod(StandDowns standDowns) {
     return standDowns.holds(fromMs)
         ? List.of()
         : List.of(within(fromMs, servingIn(standDowns).last(0) + 1));
@@ -221,12 +260,12 @@ record Stay(
         carried);
   }
 
-  Stay vouchedIn(int version) {
+  public Stay vouchedIn(int version) {
     return new Stay(fromMs, seenToMs, provedToMs, toMs, firstSeq, lastSeq, open, version, carried);
   }
 
   /** Without the word of a revoked key, or of an off whose end the shard has been told. */
-  Stay standing(int agent, LaterOrders laterOrders) {
+  public Stay standing(int agent, LaterOrders laterOrders) {
     if (seenToMs == toMs) {
       return this;
     }
@@ -284,7 +323,7 @@ record Stay(
     return touches(other) && equals(joined(other));
   }
 
-  void write(Columns columns, ByteWriter out) {
+  public void write(Columns columns, ByteWriter out) {
     columns.timeMs.write(fromMs, out);
     columns.seq.write(firstSeq, out);
     if (hasPromise() || vouchedIn > 0 || carried) {
@@ -299,7 +338,7 @@ record Stay(
     out.varint(seenToMs - fromMs).varint((lastSeq - firstSeq) << 1 | (open ? 1 : 0));
   }
 
-  static Stay read(Columns columns, ByteReader in) {
+  public static Stay read(Columns columns, ByteReader in) {
     long fromMs = columns.timeMs.read(in);
     long firstSeq = columns.seq.read(in);
     long lengthMs = in.varint();

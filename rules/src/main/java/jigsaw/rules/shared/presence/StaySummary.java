@@ -1,10 +1,12 @@
 package jigsaw.rules.shared.presence;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.geo.Locator;
 import jigsaw.core.geo.Places;
+import jigsaw.core.log.DecodedRun;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventView;
 import jigsaw.core.report.Columns;
@@ -47,7 +49,8 @@ public record StaySummary(Rule rule, Reach reach, @Nullable StayMeasure measure)
    * Whether the agent's geofence or range rules the cell out, as it does for reach, and these
    * events keep to it.
    */
-  boolean isFencedOff(int cell, AgentSpec agent, List<EventView> events) {
+  public static boolean isFencedOff(
+      Rule rule, Reach reach, int cell, AgentSpec agent, List<EventView> events) {
     return agent.isBounded()
         && rule.spec().scope() == RuleSpec.Scope.REACH
         && reach.earliestMs(agent, null, rule, cell, 0) == Reach.NEVER
@@ -130,5 +133,21 @@ public record StaySummary(Rule rule, Reach reach, @Nullable StayMeasure measure)
         columns.source.readIndex(in),
         in.list(from -> Stay.read(columns, from)),
         rule.narrowing().narrows(place) ? LaterOrders.readVersion(in) : LaterOrders.NOT_STATED);
+  }
+
+  /** The events in their order in the log. */
+  public static List<EventView> pathOf(
+      @Nullable EventView before, @Nullable DecodedRun run, @Nullable EventView after) {
+    List<EventView> path = new ArrayList<>(run == null ? 2 : run.size() + 2);
+    if (before != null) {
+      path.add(before);
+    }
+    for (int i = 0; run != null && i < run.size(); i++) {
+      path.add(run.get(i));
+    }
+    if (after != null) {
+      path.add(after);
+    }
+    return path;
   }
 }

@@ -1,6 +1,5 @@
 package jigsaw.rules.shared.presence;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import jigsaw.core.filter.Airspace;
@@ -134,7 +133,7 @@ final class StayTrack implements Track {
   public void carried(
       @Nullable EventView before, @Nullable DecodedRun run, @Nullable EventView after) {
     if (run == null || after != null || !isFarFromAllCells(before, run)) {
-      foldCarried(pathOf(before, run, after), false);
+      foldCarried(StaySummary.pathOf(before, run, after), false);
     }
   }
 
@@ -221,19 +220,7 @@ final class StayTrack implements Track {
       unsure.stayed(last, promise);
     }
     if (!last.hidesPosition() && promise.untilMs() > last.timeMs()) {
-      long seenToMs = last.timeMs() + 1;
-      report(
-          cellsAround(last),
-          new Stay(
-              last.timeMs(),
-              seenToMs,
-              Math.max(seenToMs, promise.markedMs()),
-              promise.untilMs(),
-              last.seq(),
-              last.seq(),
-              !near,
-              promise.vouchedIn()),
-          true);
+      report(cellsAround(last), Stay.after(last, promise, !near), true);
     }
   }
 
@@ -304,22 +291,7 @@ final class StayTrack implements Track {
         && hold(before != null ? before : run.first(), run)) {
       return;
     }
-    nearStays().fold(agent, pathOf(before, run, after), 0, opens);
-  }
-
-  private static List<EventView> pathOf(
-      @Nullable EventView before, @Nullable DecodedRun run, @Nullable EventView after) {
-    List<EventView> path = new ArrayList<>(run == null ? 2 : run.size() + 2);
-    if (before != null) {
-      path.add(before);
-    }
-    for (int i = 0; run != null && i < run.size(); i++) {
-      path.add(run.get(i));
-    }
-    if (after != null) {
-      path.add(after);
-    }
-    return path;
+    nearStays().fold(agent, StaySummary.pathOf(before, run, after), 0, opens);
   }
 
   /**

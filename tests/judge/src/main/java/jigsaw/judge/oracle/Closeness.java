@@ -1,8 +1,10 @@
 package jigsaw.judge.oracle;
 
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -12,6 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Limit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which windows a history within the tolerance could break. The contract allows rounding outwards,
@@ -86,6 +89,7 @@ public final class Closeness {
   private static boolean hasLeeway(Oracle oracle, OracleRule rule) {
     return !oracle.mission().tolerance().isNone()
         || rule.asksAboutFields()
+        || rule.isSeparation()
         || IntStream.range(0, rule.spec().places().size()).anyMatch(rule.terms()::isLayered)
         || (rule.type() == OracleRule.Type.OCCUPANCY && oracle.hasLateRecords());
   }
@@ -103,6 +107,19 @@ public final class Closeness {
             counted.test(agent)
                 && blockers.alwaysReached(agent, window - 1, place, window)
                 && keptLimitsAround(agent, window);
+    ClosePairs pairs = closePairs();
+    if (pairs != null) {
+      Map<Integer, Boolean> isAwaited = new HashMap<>();
+      return windowsOf(place).surely.get(offset)
+          && pairs.surely(
+              place,
+              window,
+              blockers.lostFixes().at(place, inTheEnd),
+              (agent, ms) ->
+                  isAwaited.computeIfAbsent(agent, awaited::test)
+                      && ms < untilMs.applyAsLong(agent)
+                      && blockers.alwaysReachedBy(agent, place, ms));
+    }
     return windowsOf(place).surely.get(offset)
         && reaching(
                 place,
@@ -172,8 +189,12 @@ public final class Closeness {
   }
 
   private Stream<Leeway> during(int place, long window, long earlierMs) {
+    return during(at(place), window, earlierMs);
+  }
+
+  private Stream<Leeway> during(List<Leeway> all, long window, long earlierMs) {
     long fromMs = mission.startOf(window) - earlierMs - rule.stayLookbackMs();
-    return at(place).stream()
+    return all.stream()
         .filter(
             one ->
                 one.possibly().stream()
@@ -183,12 +204,42 @@ public final class Closeness {
 
   private Windows windowsOf(int place) {
     List<Leeway> all = at(place);
+    ClosePairs pairs = closePairs();
+    if (pairs != null) {
+      return windows.computeIfAbsent(place, _ -> windowsOf(place, pairs));
+    }
     return windows.computeIfAbsent(
         place,
         _ ->
             new Windows(
                 reaching(place, all.stream(), Leeway::surely),
                 reaching(place, all.stream(), Leeway::possibly)));
+  }
+
+  private @Nullable ClosePairs closePairs() {
+    Pairs pairs = oracle.pieces(oracle.indexOf(rule)).pairs();
+    return pairs == null ? null : new ClosePairs(oracle, rule, pairs, inTheEnd);
+  }
+
+  private Windows windowsOf(int place, ClosePairs pairs) {
+    Windows found = new Windows(new BitSet(), new BitSet());
+    List<Leeway> lost = blockers.lostFixes().at(place, inTheEnd);
+    for (int offset = 0; offset < oracle.windowCount(); offset++) {
+      long window = mission.firstWindow() + offset;
+      found.surely.set(offset, pairs.surely(place, window, lost, (_, _) -> true));
+      found.possibly.set(
+          offset,
+          pairs.possibly(
+              place,
+              window,
+              agentsOf(during(place, window, 0)),
+              agentsOf(during(lost, window, 0))));
+    }
+    return found;
+  }
+
+  private static Set<Integer> agentsOf(Stream<Leeway> leeways) {
+    return leeways.map(Leeway::agent).collect(Collectors.toSet());
   }
 
   private BitSet reaching(

@@ -213,7 +213,9 @@ final class Leeways {
     Fix start = servingPeriod.fromMs() == 0 ? spec.start() : null;
     if (start != null) {
       addPresence(Event.position(start.timeMs(), start.latE7(), start.lonE7()), first, false);
-    } else if (first != null) {
+    }
+    // A monitor may place one of a pair by its first fix alone.
+    if (first != null && (start == null || rule.isSeparation())) {
       long untilMs = first.timeMs() + 1;
       IntStream.range(0, rule.spec().places().size())
           .forEach(cell -> addPossible(cell, startsMs, untilMs, agent, 1));

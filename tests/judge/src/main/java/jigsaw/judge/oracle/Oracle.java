@@ -105,6 +105,10 @@ public final class Oracle {
     return rules.get(rule);
   }
 
+  int indexOf(OracleRule rule) {
+    return rules.indexOf(rule);
+  }
+
   public Pieces pieces(int rule) {
     return pieces.get(rule);
   }
@@ -115,6 +119,15 @@ public final class Oracle {
 
   public Closeness closeness(int rule) {
     return closeness.get(rule);
+  }
+
+  /** What the agent's late records hold, if it has a fix. */
+  List<Event> lateFixesOf(int agent) {
+    return lateRecords.stream()
+        .filter(record -> record.agent() == agent)
+        .map(record -> LateRecord.unwrapped(trace.log(agent).event((int) record.first())))
+        .filter(Event::hasFix)
+        .toList();
   }
 
   public boolean hasLateRecords() {

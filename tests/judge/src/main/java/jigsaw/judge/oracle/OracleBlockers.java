@@ -308,7 +308,7 @@ public final class OracleBlockers {
   /** The same for a monitor that must heed what these later events take back. */
   public Stream<Loss> mayDoubt(int place, long window, Held held) {
     long endMs = mission.endOf(window);
-    long countsFromMs = mission.startOf(window) - rule.spec().withinMs() - lateMs() - 1;
+    long countsFromMs = mission.startOf(window) - rule.withinMs() - lateMs() - 1;
     return losses.stream()
         .filter(
             loss -> {
@@ -500,7 +500,7 @@ public final class OracleBlockers {
   private boolean mayReach(int agent, long anchorWindow, int place, long window) {
     Fix anchor = markers.anchor(agent, anchorWindow);
     long countsFromMs =
-        mission.startOf(window) - rule.spec().withinMs() - 2000 * Math.ceilDiv(lateMs(), 1000);
+        mission.startOf(window) - rule.withinMs() - 2000 * Math.ceilDiv(lateMs(), 1000);
     return anyOwed(
         agent,
         anchorWindow,
@@ -533,7 +533,7 @@ public final class OracleBlockers {
 
   private long surelyCountsFromMs(long window) {
     return mission.startOf(window)
-        - rule.spec().withinMs()
+        - rule.withinMs()
         - lateMs()
         + (rule.type() == OracleRule.Type.BUDGET ? 1000 : 0);
   }

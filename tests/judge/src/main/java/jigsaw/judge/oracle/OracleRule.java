@@ -47,8 +47,11 @@ public final class OracleRule {
             ? values
             : Map.of();
     // A budget of seconds has the pieces of an occupancy rule, and only adds them up differently.
+    // So has a separation rule, which measures them in pairs.
     type =
-        sum.equals("seconds") ? Type.OCCUPANCY : Type.valueOf(spec.type().toUpperCase(Locale.ROOT));
+        sum.equals("seconds") || isSeparation()
+            ? Type.OCCUPANCY
+            : Type.valueOf(spec.type().toUpperCase(Locale.ROOT));
     shapes = spec.places().stream().map(place -> new OracleShape(place.shape())).toList();
     for (int place = 0; place < shapes.size(); place++) {
       placesByName.put(Unicode.composed(spec.places().get(place).name()), place);
@@ -59,6 +62,15 @@ public final class OracleRule {
 
   public RuleSpec spec() {
     return spec;
+  }
+
+  public boolean isSeparation() {
+    return spec.type().equals("separation");
+  }
+
+  /** How long before an instant a piece can lie and still bear on it. */
+  long withinMs() {
+    return isSeparation() ? Pairs.PAIRED_MS : spec.withinMs();
   }
 
   public Type type() {
@@ -159,7 +171,7 @@ public final class OracleRule {
 
   /** How long before an instant a stay can end and still bear on it. */
   long stayLookbackMs() {
-    return type == Type.OCCUPANCY ? spec.withinMs() : 0;
+    return type == Type.OCCUPANCY ? withinMs() : 0;
   }
 
   /** The stretches of time, before that one, in which these pieces break the place's rule. */

@@ -13,6 +13,7 @@ import jigsaw.core.log.LateRecord;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.StandDown;
 import jigsaw.core.text.Unicode;
+import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Envelope;
 
 /** Where each agent's events count under one rule, and what any part of them proves. */
@@ -35,6 +36,7 @@ public final class Pieces {
   private final Markers markers;
   private final OracleRule rule;
   private final Map<Integer, List<Bounded>> visitsByPlace;
+  private final @Nullable Pairs pairs;
 
   Pieces(Trace trace, Markers markers, OracleRule rule) {
     this.trace = trace;
@@ -47,10 +49,19 @@ public final class Pieces {
             .mapToObj(this::visitsOf)
             .flatMap(List::stream)
             .collect(Collectors.groupingBy(Bounded::place));
+    pairs = rule.isSeparation() ? new Pairs(trace, rule, this) : null;
+  }
+
+  /** Null unless it is a separation rule. */
+  @Nullable Pairs pairs() {
+    return pairs;
   }
 
   /** Bit {@code i} is set if the held evidence proves window {@code fromWindow + i} broken. */
   public BitSet broken(int place, long fromWindow, long throughWindow, Held held) {
+    if (pairs != null) {
+      return pairs.broken(place, fromWindow, throughWindow, held);
+    }
     BitSet windows = new BitSet();
     for (WeightedSpans.Span span : breaches(place, fromWindow, throughWindow, held)) {
       long first = Math.max(fromWindow, mission.windowOf(span.fromMs()));
@@ -294,6 +305,16 @@ public final class Pieces {
         addStay(agent, place, fromMs, toMs, tally);
       }
     }
+  }
+
+  /** The end of the stay at that event's fix, as far as the held evidence proves it. */
+  long stayedUntilMs(int agent, Event event, Held held) {
+    long window = markers.firstWindow();
+    while (window <= markers.lastWindow() && markers.lastSeq(agent, window) < event.seq()) {
+      window++;
+    }
+    return stayedUntilMs(
+        new Visit(agent, window, (int) event.seq(), (int) event.seq()), event, held);
   }
 
   private long stayedUntilMs(Visit visit, Event event, Held held) {

@@ -6,6 +6,7 @@ import java.time.LocalTime;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -56,6 +57,41 @@ public final class RandomTerms {
   public static Mission inOtherForms(Mission mission, Random random) {
     return mission.withRules(
         mission.rules().stream().map(rule -> inOtherForm(rule, random)).toList());
+  }
+
+  /** The same with a separation rule in place of each rule about cells or zones. */
+  public static Mission withSeparation(Mission mission, Random random) {
+    return mission.withRules(
+        mission.rules().stream()
+            .map(
+                rule ->
+                    rule.type().equals("collection")
+                        ? rule
+                        : asSeparation(rule, areIn(mission), random))
+            .toList());
+  }
+
+  /** No distance is a round one, since fixes lie on a grid and two ways to measure may differ. */
+  private static RuleSpec asSeparation(RuleSpec rule, boolean narrowed, Random random) {
+    Map<String, SettingValue> settings = new HashMap<>(rule.settings().values());
+    settings.keySet().retainAll(List.of(Settings.AGENTS, Settings.HEIGHTS, Settings.DURING));
+    settings.put("at_least", new SettingValue.Metres(oneOf(random, 1.37, 6.13, 17.31)));
+    if (narrowed && random.nextBoolean()) {
+      settings.put("vertical", new SettingValue.Metres(oneOf(random, 3.137, 12.713)));
+    }
+    if (narrowed && random.nextInt(3) == 0) {
+      settings.remove(Settings.AGENTS);
+      settings.put(Settings.BETWEEN, new SettingValue.Kinds(TAGS.subList(0, 2)));
+    }
+    Settings own = Settings.NONE.with("at_least", new SettingValue.Metres(11.17));
+    return new RuleSpec(
+            rule.name(), "separation", rule.scope(), rule.places(), new Settings(settings), 0)
+        .withEachPlace(
+            place ->
+                place
+                    .withLimit(0)
+                    .withTerms(
+                        place.terms().withSettings(random.nextInt(4) == 0 ? own : Settings.NONE)));
   }
 
   /** Whether a rule of it needs logs with sprays and fields. */

@@ -34,6 +34,7 @@ import jigsaw.judge.oracle.Trace;
 import jigsaw.judge.sample.HandIns;
 import jigsaw.judge.sample.RandomLog;
 import jigsaw.judge.sample.RandomMission;
+import jigsaw.judge.sample.RandomTerms;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -116,6 +117,24 @@ class BorderPropertyTest {
         .contains("CLEAR COMPLETE", "UNKNOWN LOST");
   }
 
+  @Test
+  void aPairIsJudgedAcrossABorder() {
+    assertThat(
+            EnginePropertyTest.forEachSeed(
+                SEEDS,
+                random -> {
+                  MissionSplit split =
+                      split(
+                          RandomTerms.withSeparation(RandomMission.of(random), random),
+                          random,
+                          Integer.MAX_VALUE);
+                  boolean honest = random.nextInt(4) > 0;
+                  return play(
+                      split, random, honest, honest && random.nextInt(3) == 0, trace -> trace);
+                }))
+        .contains("CLEAR COMPLETE", "joint 1", "joint 2", "proxy 1");
+  }
+
   private static Stream<String> play(Random random, boolean honest, boolean restores) {
     return play(random, honest, restores, trace -> trace);
   }
@@ -160,7 +179,10 @@ class BorderPropertyTest {
   }
 
   private static MissionSplit split(Random random, int mostGuests) {
-    Mission mission = RandomMission.of(random);
+    return split(RandomMission.of(random), random, mostGuests);
+  }
+
+  private static MissionSplit split(Mission mission, Random random, int mostGuests) {
     mission =
         random.nextBoolean() ? mission : mission.withTolerance(RandomMission.tolerance(random));
     mission = random.nextInt(4) == 0 ? mission : RandomMission.ranged(mission, random);

@@ -37,6 +37,8 @@ import jigsaw.judge.sample.RandomLog;
 import jigsaw.judge.sample.RandomMission;
 import jigsaw.judge.sample.RandomTerms;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.locationtech.jts.geom.Geometry;
 
 /**
@@ -246,6 +248,41 @@ public class EnginePropertyTest {
         .contains("too close 0", "too close 1", "too close 2");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pairsKeepTheirDistanceWhateverTheOrderInWhichBoxesAndFixesCome(boolean narrowed) {
+    Set<String> seen =
+        forEachSeed(
+            SEEDS / 2,
+            random -> {
+              Mission plain = random.nextInt(3) > 0 ? tolerant(random) : RandomMission.of(random);
+              plain =
+                  random.nextInt(4) == 0
+                      ? RandomMission.stoodDown(RandomMission.ranged(plain, random), random)
+                      : plain;
+              Mission mission =
+                  RandomTerms.withSeparation(
+                      narrowed ? RandomTerms.of(plain, random) : plain, random);
+              boolean serves = mission.history().services().isEmpty();
+              return switch (random.nextInt(5)) {
+                case 0 -> checkAndJudge(mission, random);
+                case 1 ->
+                    playAndJudge(
+                        HandIns.of(RandomLog.trace(mission, random, true), random, false), random);
+                case 2 ->
+                    serves
+                        ? playAndJudge(
+                            LateLogs.of(RandomLog.trace(mission, random, true), random), random)
+                        : checkAndJudge(mission, random);
+                default -> playAndJudge(mission, random, random.nextBoolean());
+              };
+            });
+
+    assertThat(seen)
+        .contains("contradicted", "CLEAR COMPLETE", "VIOLATION COMPLETE", "UNKNOWN INCOMPLETE")
+        .contains("too close 1", "too close 2");
+  }
+
   private static Mission tolerant(Random random) {
     return RandomMission.of(random).withTolerance(RandomMission.tolerance(random));
   }
@@ -266,7 +303,7 @@ public class EnginePropertyTest {
     return checkAndJudge(RandomLog.trace(mission, random, random.nextBoolean()));
   }
 
-  private static Stream<String> checkAndJudge(Trace trace) {
+  static Stream<String> checkAndJudge(Trace trace) {
     Mission mission = trace.mission();
     List<Map.Entry<Integer, Event>> lines = new ArrayList<>();
     for (int agent = 0; agent < mission.agents().size(); agent++) {

@@ -79,8 +79,8 @@ final class LongJam implements EventSource {
   }
 
   private void decide(long nowMs) {
-    decider.accept(0, outbox.take(Integer.MAX_VALUE));
     for (int round = 0; round < 3; round++) {
+      decider.accept(0, outbox.take(Integer.MAX_VALUE));
       decider.decide(nowMs).stream().filter(Verdict::settled).forEach(settled::add);
       for (EventRequest eventRequest : decider.eventRequests()) {
         eventRequest

@@ -25,6 +25,7 @@ import jigsaw.judge.oracle.OracleRule;
 import jigsaw.judge.oracle.OracleServingPeriod;
 import jigsaw.judge.oracle.OracleShape;
 import jigsaw.judge.oracle.OracleTerms;
+import jigsaw.judge.oracle.Spot;
 import jigsaw.judge.oracle.Trace;
 import jigsaw.judge.sample.RandomMission;
 import jigsaw.judge.sample.RandomTerms;
@@ -86,6 +87,9 @@ final class TrueMotion {
     OracleShape place = judged.shape(index);
     OracleTerms terms = judged.terms();
     long limit = rule.places().get(index).limit();
+    if (judged.isSeparation()) {
+      return pairShowsByMs(judged, index, timeMs);
+    }
     if (judged.type() == OracleRule.Type.OCCUPANCY) {
       int[] inside = insideAt(judged, index, timeMs);
       if (rule.withinMs() > 0) {
@@ -135,6 +139,40 @@ final class TrueMotion {
                     ? any
                     : rule.kinds().size());
     return broken ? pieces.stream().mapToLong(Act::stampMs).reduce(timeMs, Math::max) : 0;
+  }
+
+  private long pairShowsByMs(OracleRule judged, int place, long timeMs) {
+    RuleSpec rule = judged.spec().asAt(judged.spec().places().get(place));
+    List<String> between = rule.settings().names("between");
+    int step = (int) ((timeMs - mission.startsMs()) / STEP_MS);
+    int[] inside = insideAt(judged, place, timeMs);
+    long byMs = Long.MAX_VALUE;
+    for (int one : inside) {
+      for (int other : inside) {
+        Event first = paths.get(one).get(step);
+        Event second = paths.get(other).get(step);
+        double apartM =
+            Spot.at(first.latE7(), first.lonE7()).metresTo(Spot.at(second.latE7(), second.lonE7()));
+        if (one != other
+            && isUnder(apartM, rule, "at_least")
+            && isUnder(first.height().metresFrom(second.height()), rule, "vertical")
+            && (between.isEmpty()
+                || (mission.agents().get(one).tags().contains(between.getFirst())
+                    && mission.agents().get(other).tags().contains(between.getLast())))) {
+          byMs =
+              Math.min(
+                  byMs,
+                  Math.max(
+                      timeMs, Math.max(returnStampMs(one, timeMs), returnStampMs(other, timeMs))));
+        }
+      }
+    }
+    return byMs == Long.MAX_VALUE ? 0 : byMs;
+  }
+
+  private static boolean isUnder(double metres, RuleSpec rule, String key) {
+    return !(rule.settings().values().get(key) instanceof SettingValue.Metres(double bound))
+        || metres < bound;
   }
 
   private int[] insideAt(OracleRule rule, int place, long timeMs) {

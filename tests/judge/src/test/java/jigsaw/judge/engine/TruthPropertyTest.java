@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.RecoveredSpan;
@@ -88,6 +89,23 @@ class TruthPropertyTest {
   }
 
   @Test
+  void norDoesOneOfAPairThatComesTooNear() {
+    assertThat(
+            EnginePropertyTest.forEachSeed(
+                random -> {
+                  Mission mission =
+                      switch (random.nextInt(3)) {
+                        case 0 -> free(random);
+                        case 1 -> narrowed(random);
+                        default -> RandomMission.stoodDown(free(random), random);
+                      };
+                  return breachesAreNeverClear(
+                      RandomTerms.withSeparation(mission, random), random, random.nextBoolean());
+                }))
+        .contains("separation UNKNOWN", "separation VIOLATION");
+  }
+
+  @Test
   void aFleetThatKeepsWellWithinTheRulesGetsClear() {
     assertThat(EnginePropertyTest.forEachSeed(TruthPropertyTest::carefulFleet))
         .containsExactly("CLEAR");
@@ -102,6 +120,16 @@ class TruthPropertyTest {
         .contains("0 TOO_CLOSE", "1 TOO_CLOSE", "2 TOO_CLOSE");
   }
 
+  /** The squads are asked for the fixes that lie near the replayed ones. */
+  @Test
+  void norDoesOneThatCameNearAnother() {
+    assertThat(
+            EnginePropertyTest.forEachSeed(
+                EnginePropertyTest.SEEDS / 30,
+                random -> longJam(random, mission -> RandomTerms.withSeparation(mission, random))))
+        .contains("1 TOO_CLOSE", "2 TOO_CLOSE");
+  }
+
   /** In the first, a late record adds to a close call. The second has windows of one second. */
   @ParameterizedTest
   @ValueSource(ints = {21, 27})
@@ -110,7 +138,11 @@ class TruthPropertyTest {
   }
 
   private static Stream<String> longJam(Random random) {
-    Mission drawn = RandomMission.of(random);
+    return longJam(random, UnaryOperator.identity());
+  }
+
+  private static Stream<String> longJam(Random random, UnaryOperator<Mission> restated) {
+    Mission drawn = restated.apply(RandomMission.of(random));
     drawn = drawn.endingAt(Field.START_MS + 120 * drawn.windowMs());
     Mission mission =
         mission(drawn, drawn.agents(), drawn.rules(), RandomMission.tolerance(random));
@@ -161,11 +193,15 @@ class TruthPropertyTest {
 
   private static Stream<String> breachesAreNeverClear(
       Random random, boolean handsIn, boolean standsDown) {
-    Mission drawn = RandomMission.of(random);
-    Mission free = mission(drawn, drawn.agents(), drawn.rules(), RandomMission.tolerance(random));
+    Mission free = free(random);
     Mission mission =
         standsDown ? RandomMission.stoodDown(RandomMission.ranged(free, random), random) : free;
     return breachesAreNeverClear(mission, random, handsIn);
+  }
+
+  private static Mission free(Random random) {
+    Mission drawn = RandomMission.of(random);
+    return mission(drawn, drawn.agents(), drawn.rules(), RandomMission.tolerance(random));
   }
 
   private static Mission narrowed(Random random) {

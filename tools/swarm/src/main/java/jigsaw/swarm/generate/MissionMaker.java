@@ -47,9 +47,7 @@ final class MissionMaker {
     for (WorkArea area : fleet.busiestAreas) {
       zones.add(
           new PlaceSpec(
-              "zone-" + (zones.size() + 1),
-              square(area, 0, 0, WorkArea.SIDE_M),
-              budgets.underAround(area.members)));
+              "zone-" + (zones.size() + 1), outlineOf(area), budgets.underAround(area.members)));
     }
     if (fleet.hugeZoneRows() > 0) {
       zones.add(hugeZone());
@@ -144,6 +142,10 @@ final class MissionMaker {
         fleet.isInHugeZone(fleet.areas.getLast()) && fleet.hasBorders() ? "zone-all" : "zone-south",
         SHAPES.toGeometry(extent),
         budgets.hugeUnder());
+  }
+
+  static Geometry outlineOf(WorkArea area) {
+    return square(area, 0, 0, WorkArea.SIDE_M);
   }
 
   private static Geometry square(WorkArea area, double west, double south, double side) {

@@ -22,6 +22,9 @@ final class Planter {
   static final int BUDGET = 1;
   static final int OCCUPANCY = 2;
 
+  /** The rule that a preset adds to those three, if it has tasks of its own. */
+  private static final int FURTHER = 3;
+
   private static final List<TaskDraft.Drafter> DRAFTERS =
       List.of(CollectionTasks::draft, BudgetTasks::draft, OccupancyTasks::draft);
 
@@ -74,6 +77,11 @@ final class Planter {
     if (fleet.hugeZoneRows() > 0) {
       long atMs = workload.liveFromMs() + workload.durationMs() / 10 * 7 + random.nextLong(1000);
       plant(new Wish(BUDGET, true, atMs, Planted.Cover.OPEN), BudgetTasks.againstHugeZone(fleet));
+    }
+    if (workload.preset() == Preset.SEPARATION) {
+      // These come first, since few cells have the rule.
+      spread(FURTHER, 2 * attackCount(FURTHER), fromMs, toMs, Planted.Cover.OPEN)
+          .forEach(wish -> plant(wish, SeparationTasks::draft));
     }
     wishes.sort(Comparator.comparingLong(Wish::atMs));
     wishes.forEach(this::plant);

@@ -65,7 +65,12 @@ public final class Scenario {
     budgets = new Budgets(workload, jamming.startsMs(), fleet, routes, tasks);
     Mission plain = new MissionMaker(fleet, budgets).make(workload, jamming.startsMs(), routes);
     List<Planted> all = new ArrayList<>(tasks);
-    mission = workload.preset() == Preset.RULES ? new RuleForms(plain, members, all).add() : plain;
+    mission =
+        switch (workload.preset()) {
+          case RULES -> new RuleForms(plain, members, all).add();
+          case SEPARATION -> SeparationTasks.addRules(plain, fleet);
+          default -> plain;
+        };
     planted = all.stream().sorted(Comparator.comparingLong(Planted::atMs)).toList();
   }
 

@@ -17,13 +17,14 @@ import jigsaw.files.trace.TraceLine;
 import jigsaw.files.trace.TraceSource;
 import jigsaw.swarm.generate.fleet.Preset;
 import jigsaw.swarm.generate.fleet.Workload;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RuleFormsTest {
-  @Test
-  void eachFormsAttacksAreViolationsAndItsNearMissesAreNot() {
-    Scenario scenario =
-        new Scenario(new Workload(Preset.RULES, 1, Field.START_MS, 300_000, 1000, 1));
+  @ParameterizedTest
+  @CsvSource({"RULES, 12", "SEPARATION, 4"})
+  void eachFormsAttacksAreViolationsAndItsNearMissesAreNot(Preset preset, int rules) {
+    Scenario scenario = new Scenario(new Workload(preset, 1, Field.START_MS, 300_000, 1000, 1));
     Mission mission = scenario.mission();
     List<Verdict> records = new ArrayList<>();
     Checker checker = new Checker(mission, records::add);
@@ -50,7 +51,7 @@ class RuleFormsTest {
       assertThat(broken).as("%s", task).isEqualTo(task.attack());
       seen.add(mission.rules().get(task.rule()).name() + " " + task.attack());
     }
-    assertThat(seen).hasSize(2 * 12);
+    assertThat(seen).hasSize(2 * rules);
     assertThat(records).noneMatch(one -> one.rule() == Verdict.LIMITS);
     assertThat(MissionBundle.read(MissionBundle.write(mission)).rules()).isEqualTo(mission.rules());
   }

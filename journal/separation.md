@@ -1,0 +1,34 @@
+# Separation: boxes first, fixes on request
+
+A separation rule compares each two agents in a place. Unlike the other types it has no summary that a squad can make alone, since the other
+agent may be in any squad or region.
+
+| option | why not |
+|---|---|
+| send every fix in the place to the shard | 20 facts for each agent and second go through the log and into the archive, though nearly no pair is ever near |
+| send only a box for each agent and second | a box proves no Violation, and one of a fast agent is too wide for the Clear that the manual promises |
+| **boxes, and the fixes of boxes that come near** | chosen. It costs a round trip before a Violation |
+
+The fixes come back as ordinary facts, and not as a response that the leader holds. So they merge in any order, survive a change of leader, and
+cross a border like any fact. A window whose boxes are near and whose fixes have not come is `Undecided`: neither Clear nor settled.
+`check`, `verify` and `backtest` have nobody to ask, so their folds send all fixes at once.
+
+A verdict must not depend on which fixes happened to be asked for. Three things keep it so.
+
+- A box is only ever a reason to ask. Once the fixes are there, they alone decide.
+- A leg that crosses the end of a window is stated in full, not boxed. The first version boxed it, and the answer for a window then depended on whether the next
+  one's first fix had arrived. The test of arrival orders found that.
+- An agent with no fix is held against boxes, never against the fixes that some other pair caused to be sent.
+
+A blind or lost agent is within reach of its last fix for two minutes. After that it may be anywhere in the place that it could have got to. The bound
+keeps the state that a shard holds, and that it reads back for a late record, to two minutes.
+
+A place is hot by how its agents have just moved. At their top speeds, nearly every place with two agents would always be hot.
+
+A robot of 0.7.0 cannot read the new type. It is told of an occupancy rule with the same places, for which it sends the same fixes as promptly.
+
+## What the tests found
+
+- The fold reuses one view of an event, which has no labels. A late record read through it looked like an ordinary fix.
+- A request that crossed a border still named the events of squads on the other side.
+- The last window that a fact affects was one millisecond short.

@@ -93,10 +93,15 @@ public record KeyRing(Map<Integer, List<KeyRing.Key>> changed) {
       Predicate<Key> tried,
       Function<String, Optional<VerifyingKey>> decode) {
     String agent = mission.agents().get(marker.agent()).name();
-    return of(mission, marker.agent()).stream()
-        .filter(key -> tried.test(key) && mission.endOf(marker.window()) <= key.markersUntilMs)
-        .flatMap(key -> decode.apply(key.base64).stream())
-        .anyMatch(key -> key.signed(mission.name(), agent, marker));
+    for (Key key : of(mission, marker.agent())) {
+      if (tried.test(key) && mission.endOf(marker.window()) <= key.markersUntilMs) {
+        VerifyingKey decoded = decode.apply(key.base64).orElse(null);
+        if (decoded != null && decoded.signed(mission.name(), agent, marker)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** The mission with each agent's newest key in the roster, which is what an agent enrols with. */

@@ -1,6 +1,8 @@
 package jigsaw.agent;
 
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import jigsaw.agent.spool.SpooledLog;
@@ -8,12 +10,16 @@ import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.log.ReportedActions;
 
-/** Signs an agent's markers on the group's signing thread, where they cannot delay its events. */
+/** Signs an agent's markers on the group's signing thread, where they cannot delay its events.
+ * That thread gives way to all others, so a marker that may prove a crowd is signed on the loop.
+ */
 final class MarkerSigner {
   /** One agent's backlog of markers must not keep the others' from their turn. */
   private static final int MARKERS_PER_TURN = 32;
 
-  private final GroupParts group;
+  private final Executor loop;
+  private final Executor worker;
+  private final BooleanSupplier inCrowd;
   private final SpooledLog log;
   private final UnaryOperator<Marker> signer;
   private final Consumer<RangeSet> signed;
@@ -22,8 +28,10 @@ final class MarkerSigner {
 
   /** Tells {@code signed}, on the loop, each set of windows whose markers it has signed. */
   MarkerSigner(
-      GroupParts group, SpooledLog log, UnaryOperator<Marker> signer, Consumer<RangeSet> signed) {
-    this.group = group;
+      Executor loop, Executor worker, BooleanSupplier inCrowd, SpooledLog log, UnaryOperator<Marker> signer, Consumer<RangeSet> signed) {
+    this.loop = loop;
+    this.worker = worker;
+    this.inCrowd = inCrowd;
     this.log = log;
     this.signer = signer;
     this.signed = signed;
@@ -53,13 +61,16 @@ final class MarkerSigner {
             .toList();
     takenThroughWindow = accounts.getLast().window();
     busy = true;
-    group
-        .signer()
-        .execute(
-            () -> {
-              List<Marker> markers = accounts.stream().map(signer).toList();
-              group.loop().execute(() -> finish(markers));
-            });
+    Runnable work =
+        () -> {
+          List<Marker> markers = accounts.stream().map(signer).toList();
+          loop.execute(() -> finish(markers));
+        };
+    if (accounts.size() == 1 && inCrowd.getAsBoolean()) {
+      work.run();
+    } else {
+      worker.execute(work);
+    }
   }
 
   private void finish(List<Marker> markers) {

@@ -103,6 +103,19 @@ class SendingTest {
   }
 
   @Test
+  void andItDoesNotWaitForTheSigningThread() {
+    rig.robot.radio().jam();
+    rig.work(12_000);
+    for (boolean inCrowd : List.of(false, true)) {
+      RangeSet signed = new RangeSet();
+      new MarkerSigner(
+              Runnable::run, _ -> {}, () -> inCrowd, rig.agent().log(), m -> m, signed::addAll)
+          .sign();
+      assertThat(signed.size()).isEqualTo(inCrowd ? 1 : 0);
+    }
+  }
+
+  @Test
   void anUrgentEventGoesToTheStandbyWhenItsReplicaIsPaused() {
     rig.work(3000);
     rig.world.machine(0).pause();

@@ -138,17 +138,15 @@ public final class Checkpointer {
   }
 
   private boolean isDue(long nowMs) {
-    int agents = 0;
     boolean changingHands = folds.begun() != foldsBegun;
     foldsBegun = folds.begun();
     for (SquadReplica squad : folds.running()) {
-      agents += squad.agents().size();
       changingHands |= squad.isOutrankedByOneHeard(nowMs);
     }
     if (changingHands) {
       hurry();
     }
-    return schedule.isDue(nowMs, (folds.eventsFolded() - eventsAtLastRound) / Math.max(1, agents));
+    return schedule.isDue(nowMs, folds.eventsFolded() - eventsAtLastRound);
   }
 
   private int step() {

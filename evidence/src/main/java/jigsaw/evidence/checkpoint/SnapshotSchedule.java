@@ -21,8 +21,8 @@ final class SnapshotSchedule {
   /** Snapshots that come to less are too cheap to save on. */
   private static final long DEAR_BYTES = 64 << 10;
 
-  /** A takeover should not have to fold more than this again. */
-  private static final long MOST_EVENTS_EACH = 256;
+  /** Two stripes share a takeover, and each folds its half of so many again in about 100 ms. */
+  private static final long MOST_EVENTS = 250_000;
 
   /** Long enough for a node that has come back to be given its squads. */
   private static final long UNSETTLED_MS = 15_000;
@@ -48,10 +48,10 @@ final class SnapshotSchedule {
     return nowMs >= earliestMs;
   }
 
-  /** Takes how many events each agent has had folded since the last snapshots, on average. */
-  boolean isDue(long nowMs, long eventsEach) {
+  /** Takes how many events the stripe has folded since the last snapshots. */
+  boolean isDue(long nowMs, long events) {
     return mayBeDue(nowMs)
-        && (nowMs >= latestMs || nowMs < unsettledUntilMs || eventsEach > MOST_EVENTS_EACH);
+        && (nowMs >= latestMs || nowMs < unsettledUntilMs || events > MOST_EVENTS);
   }
 
   void taken(long nowMs, long wallMs, long bytes) {

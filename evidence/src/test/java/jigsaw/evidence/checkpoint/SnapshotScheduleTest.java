@@ -29,23 +29,23 @@ class SnapshotScheduleTest {
 
   @Test
   void dearSnapshotsAreTakenOnceInAWindowAfterItsMarkers() {
-    roundsOfAMinute(DEAR_BYTES, 20);
-    assertThat(roundsOfAMinute(DEAR_BYTES, 20))
+    roundsOfAMinute(DEAR_BYTES, 20_000);
+    assertThat(roundsOfAMinute(DEAR_BYTES, 20_000))
         .hasSize(6)
         .allMatch(atMs -> atMs % 10_000 >= 2000 && atMs % 10_000 < 4000);
   }
 
   @Test
-  void cheapOnesAndThoseOfBusyAgentsAreTakenOften() {
-    assertThat(roundsOfAMinute(1000, 20)).hasSizeBetween(23, 27);
-    assertThat(roundsOfAMinute(DEAR_BYTES, 1000)).hasSizeBetween(23, 27);
+  void cheapOnesAndThoseOfABusyStripeAreTakenOften() {
+    assertThat(roundsOfAMinute(1000, 20_000)).hasSizeBetween(23, 27);
+    assertThat(roundsOfAMinute(DEAR_BYTES, 1_000_000)).hasSizeBetween(23, 27);
   }
 
   @Test
   void soAreAllWhileSquadsMayChangeHands() {
-    roundsOfAMinute(DEAR_BYTES, 20);
+    roundsOfAMinute(DEAR_BYTES, 20_000);
     schedule.unsettle(nowMs);
-    assertThat(roundsOfAMinute(DEAR_BYTES, 20))
+    assertThat(roundsOfAMinute(DEAR_BYTES, 20_000))
         .filteredOn(atMs -> atMs < 75_000)
         .hasSizeBetween(6, 7);
   }

@@ -161,7 +161,14 @@ public final class Agent {
         new Timekeeper(group, log, merge, recorder, advice, uplink::holdBack, this::reportDamage);
     syncedAnswers = new SyncedAnswers(group.loop(), group.spool());
     stagedAlarm = new Alarm(group.loop(), this::tendStaged);
-    markerSigner = new MarkerSigner(group.loop(), group.signer(), () -> inCrowd, log, signer, windows -> batcher.add(windows, inCrowd));
+    markerSigner =
+        new MarkerSigner(
+            group.loop(),
+            group.signer(),
+            () -> inCrowd,
+            log,
+            signer,
+            windows -> batcher.add(windows, inCrowd));
     redelivery = new Redelivery(group, log, uplink, markerSigner);
     markerAlarm = new Alarm(group.loop(), this::markEndedWindows);
     markerTurn = group.random().nextLong(MARKER_TURNS);

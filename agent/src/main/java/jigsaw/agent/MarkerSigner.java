@@ -10,8 +10,9 @@ import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.log.ReportedActions;
 
-/** Signs an agent's markers on the group's signing thread, where they cannot delay its events.
- * That thread gives way to all others, so a marker that may prove a crowd is signed on the loop.
+/**
+ * Signs an agent's markers on the group's signing thread, where they cannot delay its events. That
+ * thread gives way to all others, so a marker that may prove a crowd is signed on the loop.
  */
 final class MarkerSigner {
   /** One agent's backlog of markers must not keep the others' from their turn. */
@@ -28,7 +29,12 @@ final class MarkerSigner {
 
   /** Tells {@code signed}, on the loop, each set of windows whose markers it has signed. */
   MarkerSigner(
-      Executor loop, Executor worker, BooleanSupplier inCrowd, SpooledLog log, UnaryOperator<Marker> signer, Consumer<RangeSet> signed) {
+      Executor loop,
+      Executor worker,
+      BooleanSupplier inCrowd,
+      SpooledLog log,
+      UnaryOperator<Marker> signer,
+      Consumer<RangeSet> signed) {
     this.loop = loop;
     this.worker = worker;
     this.inCrowd = inCrowd;

@@ -237,6 +237,16 @@ class ContinuationTest implements FoldSink, EventSource {
   }
 
   @Test
+  void aZoneDemandsItsTotalsWhileAFewMoreLargeEmissionsWouldBreakIt() {
+    emit(1000, 30_000);
+    long zone = HotPlaces.key(ZONES, 0);
+    decider.decide(Field.START_MS + 1000);
+    assertThat(decider.hints().demands().of(zone)).isEqualTo(Outlook.SQUADS_ONLY);
+    decider.decide(Field.START_MS + 15_000);
+    assertThat(decider.hints().demands().of(zone)).isEqualTo(Outlook.NO_DEMAND);
+  }
+
+  @Test
   void aZoneWhoseNextWindowIsSureToBeBrokenAsksNothingOfItsAgents() {
     emit(1000, 100_000);
     decider.decide(Field.START_MS + 9500);

@@ -225,14 +225,18 @@ final class ZoneState implements PlaceState, Outlook {
   @Override
   public @Nullable EventRequest anticipate(long toMs) {
     long to = toMs / 1000;
-    if (to > lastLargeSecond + ANTICIPATED_SECONDS
-        || lookbackSeconds > EmissionReducer.MOST_LOOKBACK_SECONDS) {
+    if (anticipatedBy(to) == 0 || lookbackSeconds > EmissionReducer.MOST_LOOKBACK_SECONDS) {
       return null;
     }
     long left = budget - sum(to - lookbackSeconds, to);
-    return left > 0 && left <= Amounts.times(largest, ANTICIPATED_EMISSIONS)
-        ? requestUpTo(to)
-        : null;
+    return left > 0 && left <= anticipatedBy(to) ? requestUpTo(to) : null;
+  }
+
+  /** What a few more emissions like the latest large ones would add, if those were recent. */
+  private long anticipatedBy(long to) {
+    return to > lastLargeSecond + ANTICIPATED_SECONDS
+        ? 0
+        : Amounts.times(largest, ANTICIPATED_EMISSIONS);
   }
 
   private EventRequest requestUpTo(long to) {
@@ -348,7 +352,9 @@ final class ZoneState implements PlaceState, Outlook {
     long second = nowMs / 1000;
     long used = usedBy(atMs / 1000);
     if (used >= budget || !isNear(used, second)) {
-      return isNear(Amounts.plus(used, mostHeldBySquads(second)), second) ? SQUADS_ONLY : NO_DEMAND;
+      // Were totals still held when a large emission came, asking for them would cost a round trip.
+      long unseen = Amounts.plus(mostHeldBySquads(second), anticipatedBy(second + 1));
+      return isNear(Amounts.plus(used, unseen), second) ? SQUADS_ONLY : NO_DEMAND;
     }
     // What agents have sent in routine frames, or will before a new hint comes, is unseen too.
     long room = roomBeside(used) - rateIn(second);

@@ -66,6 +66,12 @@ public final class Folds {
   /** How long the loop leaves to live work, or to the worker, if it is in no hurry to go on. */
   private static final long PAUSE_MICROS = 500;
 
+  /**
+   * Squads catch up one after another, which is the least work. Once that has taken this long, as
+   * it does after a restart, all get their folds at once so that new evidence does not wait.
+   */
+  private static final long SLOW_START_MS = 250;
+
   private static final int SLICE_EVENTS = 32 * Scheduler.READ_EVENTS;
 
   /** What goes with a squad's fold. */
@@ -196,6 +202,11 @@ public final class Folds {
     long startNanos = stripe.loop().monotonicNanos();
     long sliceNanos = hurried ? SLICE_NANOS : UNHURRIED_SLICE_NANOS;
     int events = 0;
+    if (hurried && stripe.nowMs() - startingSinceMs >= SLOW_START_MS) {
+      for (SquadReplica squad; (squad = starting.firstDecoded()) != null; ) {
+        load(squad);
+      }
+    }
     SquadReplica next = starting.poll(hurried);
     boolean pauses = next == null || !hurried;
     while (next != null) {
@@ -219,14 +230,16 @@ public final class Folds {
     }
   }
 
+  private Run load(SquadReplica squad) {
+    FoldLoader.Decoding decoding = starting.takeDecoding(squad);
+    Run run = new Run(decoding.sink, foldWith(squad, loader.load(decoding)));
+    running.put(squad, run);
+    reports.attach(run.sink);
+    return run;
+  }
+
   private int advance(SquadReplica squad) {
-    Run run = running.get(squad);
-    if (run == null) {
-      FoldLoader.Decoding decoding = starting.takeDecoding(squad);
-      run = new Run(decoding.sink, foldWith(squad, loader.load(decoding)));
-      running.put(squad, run);
-      reports.attach(run.sink);
-    }
+    Run run = running.containsKey(squad) ? running.get(squad) : load(squad);
     // What is left of a long backlog goes on as a replay does, from the next tick on.
     if (run.catchingUp || run.backlog.isLong() || reports.isNearlyFull()) {
       return 0;

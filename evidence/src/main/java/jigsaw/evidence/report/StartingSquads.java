@@ -99,7 +99,18 @@ final class StartingSquads {
     return null;
   }
 
-  /** For a squad that has just been polled, and has no fold. */
+  /** The first squad whose snapshot is decoded, and that has no fold yet. It stays in the queue. */
+  @Nullable SquadReplica firstDecoded() {
+    for (SquadReplica squad : queue) {
+      Decoding decoding = decodings.get(squad);
+      if (decoding != null && decoding.isDone()) {
+        return squad;
+      }
+    }
+    return null;
+  }
+
+  /** For a squad that has no fold, and has just been polled or is decoded. */
   Decoding takeDecoding(SquadReplica squad) {
     Decoding decoding = Objects.requireNonNull(decodings.remove(squad));
     decoding.run();

@@ -96,7 +96,10 @@ final class Intake {
   /** Urgent frames have this much room beyond those. */
   private static final long URGENT_ROOM_BYTES = 256 << 10;
 
-  /** A backlog's urgent frames pass its queues on the live stream, up to this much at a time. */
+  /**
+   * A backlog's urgent frames may take this much more of the live stream than all other frames do.
+   * With a fixed share they would slow to a trickle just when that stream is long.
+   */
   private static final long OVERTAKING_BYTES = 16 << 10;
 
   /** A frame costs at least as much as this many events. */
@@ -176,7 +179,7 @@ final class Intake {
     long roomBytes = urgent ? URGENT_ROOM_BYTES : 0;
     boolean streamHasRoom =
         route == Route.OVERTAKING
-            ? overtakingBytes < OVERTAKING_BYTES
+            ? overtakingBytes < OVERTAKING_BYTES + (stream.unfinishedBytes() - overtakingBytes)
             : stream.unfinishedBytes() < underWayLimitBytes + roomBytes;
     return streamHasRoom && uncheckedBytes < UNCHECKED_BYTES + roomBytes;
   }

@@ -69,3 +69,33 @@ change made the run harder.
 A standby gave a primary 20 s to get a report committed whenever either of them lagged. But a primary that its shard cannot hear comes to lag, and so
 does one with a backlog, so a partial cut could hold a Violation for that long (`TakeoverTest`, which failed). Only the standby's own lag counts now.
 A standby that is itself far behind still waits 20 s.
+
+## Live first at the door
+
+`late.py restart 3000 20 SEED` kills all three nodes for 5 s, and counts the Violations that take over 5 s from when all serve again. Each row is one run on two cores a node, of a shared machine whose other
+work often took the cores' siblings. The generator had one thread, and was 1.2 to 1.5 s late at its p99. Stamps cut each wait into steps.
+
+| code | seed | late | worst, s | where the slowest waited |
+|---|---|---|---|---|
+| flat connections only | 9101 | 13 of 233 | 6.8 | backlogs behind newer live frames, and the shard |
+| a short backlog goes whole on the live lane | 9103 | 29 of 148 | 7.9 | frames that begin with a repeat: 2 s to be read, and all behind them 1.7 s to be durable |
+| repeats leave the live stream | 9103 | 38 of 148 | 7.3 | evidence was in by 5 s, but most squads had no fold until then |
+| the same, with other tiers' later work | 9104 | 49 of 164 | 7.4 | the same |
+| every squad gets its fold within 250 ms | 9104 | 32 of 164 | 6.7 | spread over all steps; a dark squad's urgent frames, 4 s behind their 16 KiB |
+LASTROW
+
+**The goal of no late Violation is missed there.** Each step removed the queue that the stamps showed, and the next one took its place, because all six cores are full for eight seconds.
+In the first six, of 35 core-seconds the stripes took 9.5, the two compilers 8.7, handshakes and Hellos 5.7, the shard 4.8 and incidents 1.7. A cold handshake and its Hello take 1.8 ms, and the last agent has its link after 3.7 s.
+
+| change | why |
+|---|---|
+| A backlog of the last three windows and under 4 KiB is sent as live frames | As replay it left in bursts of 1 KiB, each behind two pings and behind newer frames. What arrives out of order is read and hashed twice |
+| The part of a live frame that repeats what is only on disk goes with the replay | Half of the agents begin with events that were stored, but whose acknowledgement was being held. Three nodes read the disk for each, in turn, with the live stream waiting |
+| A backlog's urgent frames have their own route | They were served with the replay, which waits while a shard is behind. Our first bound, a fixed 16 KiB under way, let only 11 KB a second through once that stream took 1.5 s |
+| An agent with an urgent event calls every 300 ms, and others every 1.2 s | A node takes callers in order, so this needs no signal before the handshake. In the simulation such an agent is in within 400 ms. It was not timed alone on real nodes, where half of the agents have such an event |
+| A crowd's handshakes get a thread for each two cores | It changes nothing on two cores, and was not timed on more |
+
+**TLS resumption was again not built.** In the profile of a restart, the key exchange is 13% of the door's time, and accepting the socket and making its engine a third. Resuming saves neither, but only the certificate and one signature,
+under a tenth. It would need ticket keys that outlive a restart, and a resumed session would skip the check of the node's certificate.
+
+A run with only the optimising compiler at a low priority showed nothing, since other work took two fifths of its cores.

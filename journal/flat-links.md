@@ -11,7 +11,18 @@ For a polled link the system call was under a sixth of the cost of reading it.
 All runs had 4,000 agents for 50 s, on three nodes of two cores, on a shared machine where a build differs from itself by a tenth. Figures are async-profiler's samples of the stripes' threads over 20 warm seconds:
 thousandths of a core, and MB of garbage a second. The judge passed each run.
 
-TABLE
+| work | before | flat connections | all steps† |
+|---|---|---|---|
+| reading polled links | 53; 2.3 | 38; 0.2 | 32; 0.2 |
+| checking frames and markers | 34; 2.6 | 29; 1.5 | 30; 1.3 |
+| acknowledgements and pongs | 79; 2.2 | 55; 1.0 | 42; 1.0 |
+| reading other links, and peers | 94; 3.5 | 68; 2.8 | 33; 1.8 |
+| sending to peers | 57; 2.5 | 41; 2.0 | 21; 1.6 |
+| the tick, the loop and waking | 135; 4.9 | 109; 4.7 | 74; 2.7 |
+| **together** | **452; 17.8** | **340; 12.2** | **232; 8.7** |
+| the rest of the stripes, for comparison | 300; 26.1 | 286; 25.3 | 245; 13.8 |
+
+† That build also has cheaper replication and a third of the urgent frames, so the rounds and the rarer pings were not measured alone. Other work took part of its cores, and its waits mean nothing.
 
 | step | what it does |
 |---|---|
@@ -40,7 +51,15 @@ EASING
 
 ## What stands in the way
 
-ROOF
+The floor for these rows is about 90 at this size, by counts and warm unit costs. They take 232.
+
+| work | a second, estimated | each, µs | what it is |
+|---|---|---|---|
+| reading and checking a frame | about 5,000 | 12 | a quarter is decrypting and a third is walking the events and the agent's state. The system call is under a tenth |
+| an acknowledgement | about 2,200 | 14 | over half is the kernel's sending, which on one machine includes the receiving |
+| a tick | 240 | 90 | a dozen parts that each look through their squads, in cold code |
+
+Only fewer packets would gain much more: many agents on one link, or rarer acknowledgements with another way to notice a jam. A frame of events now makes about 130 bytes of garbage until it is stored. Most of the rest comes from markers and peers' messages, which are still objects.
 
 ## What we got wrong
 

@@ -47,7 +47,7 @@ thousandths of a core, and MB of garbage a second. The judge passed each run.
 [Easing](leeway.md) was off on links of 20 ms or more, and in any regional cluster, because a region did not know which of its neighbours' places were too crowded to hint. A receipt now names those.
 An agent eases up to a round trip of 150 ms, within which a hint still brings a piece out inside the 250 ms.
 
-EASING
+It has a price. A jam that begins while an agent holds pieces now hides up to 0.9 s of them on a radio too, and not 0.23 s, and no hint can fetch them.
 
 ## What stands in the way
 

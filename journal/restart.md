@@ -82,7 +82,6 @@ work often took the cores' siblings. The generator had one thread, and was 1.2 t
 | repeats leave the live stream | 9103 | 38 of 148 | 7.3 | evidence was in by 5 s, but most squads had no fold until then |
 | the same, with other tiers' later work | 9104 | 49 of 164 | 7.4 | the same |
 | every squad gets its fold within 250 ms | 9104 | 32 of 164 | 6.7 | spread over all steps; a dark squad's urgent frames, 4 s behind their 16 KiB |
-LASTROW
 
 **The goal of no late Violation is missed there.** Each step removed the queue that the stamps showed, and the next one took its place, because all six cores are full for eight seconds.
 In the first six, of 35 core-seconds the stripes took 9.5, the two compilers 8.7, handshakes and Hellos 5.7, the shard 4.8 and incidents 1.7. A cold handshake and its Hello take 1.8 ms, and the last agent has its link after 3.7 s.

@@ -162,6 +162,18 @@ public final class LocalCopy {
   }
 
   /**
+   * Whether an urgent batch may be settled before those that came earlier. Not if it would then be
+   * folded after a gap that they close, since a gap hides a stay.
+   */
+  boolean mayPass(AgentReplica agent, EncodedBatch batch) {
+    long before = batch.first() - 1;
+    return !batch.isMarker()
+        && !agent.isContested()
+        && (agent.durable().events().contains(before)
+            || !logs.held(agent.index, LogKind.EVENTS).contains(before));
+  }
+
+  /**
    * Whether the agent's evidence may stay packed. A fold, or a second account, needs each event.
    */
   public boolean takesBlocks(AgentReplica agent) {

@@ -1,5 +1,7 @@
 package jigsaw.evidence.replication;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -45,6 +47,9 @@ public final class ReplicationStream {
   /** A sync and its messages cost more than folding a frame, so several frames share them. */
   private static final long REPLAY_GATHERS_MICROS = 2000;
 
+  /** Following this many answers delays nothing. */
+  private static final int FEW_ENTRIES = 8;
+
   private final StripeContext stripe;
   private final Priority priority;
   private final StoredLogs logs;
@@ -70,6 +75,9 @@ public final class ReplicationStream {
 
   /** The position after the last urgent batch that is to be folded here. */
   private long awaitedUntil;
+
+  /** The positions of the urgent batches that may be unfinished, oldest first. */
+  private final Deque<Long> urgentPositions = new ArrayDeque<>();
 
   private boolean settling;
   private Loop.@Nullable Timer hedge;
@@ -134,6 +142,7 @@ public final class ReplicationStream {
       syncAndSend.request();
     } else if (urgent) {
       unfinishedUrgent++;
+      urgentPositions.add(buffer.end() - 1);
       awaitedUntil = agent.squad.isActive() ? buffer.end() : awaitedUntil;
       senderTo(promptPartner(agent.squad)).hurry(buffer.end());
       syncAndSend.request();
@@ -237,14 +246,47 @@ public final class ReplicationStream {
     if (ack.streamId() != id) {
       return;
     }
-    senderTo(peer).onAck(ack);
-    if (isAwaitedHere()) {
+    StreamSender sender = senderTo(peer);
+    sender.onAck(ack);
+    boolean urgent = unfinishedUrgent > 0;
+    if (urgent && !settleUrgentAhead(sender) && isAwaitedHere()) {
       // A Violation may be waiting for it, behind all earlier batches.
       settle(Integer.MAX_VALUE, Long.MAX_VALUE);
+    } else if (!settling && urgent && sender.hasMoreToFollowThan(FEW_ENTRIES)) {
+      // What the urgent batches have to report leaves first.
+      settling = true;
+      stripe.scheduler().defer(priority, settleStep);
     } else if (!settling) {
       settling = true;
       stripe.scheduler().run(priority, settleStep);
     }
+  }
+
+  /**
+   * Finishes the urgent batches that the partner has answered, ahead of the rounds before them,
+   * which take milliseconds to fold. Returns false if one must wait for its turn.
+   */
+  private boolean settleUrgentAhead(StreamSender sender) {
+    PeerMessage.Ack ack = sender.ack;
+    boolean all = true;
+    for (long position : List.copyOf(urgentPositions)) {
+      if (ack == null || position >= Math.min(ack.through(), synced)) {
+        break;
+      }
+      StreamEntry entry = position < sender.answered ? null : buffer.at(position);
+      if (entry == null || entry.awaited == 0 || !entry.partners.contains(sender.peer)) {
+        continue;
+      }
+      if (entry.contradicted == null
+          && ack.refusedAt(position) == null
+          && isTaken(entry, sender.peer, ack, position)
+          && copy.mayPass(entry.agent, buffer.view(entry, view))) {
+        onAnswer(entry, sender.peer, ack, position);
+      } else {
+        all = false;
+      }
+    }
+    return all;
   }
 
   void onRewind(Peer peer, PeerMessage.Rewind rewind) {
@@ -295,8 +337,7 @@ public final class ReplicationStream {
   private int onAnswer(StreamEntry entry, Peer peer, PeerMessage.Ack ack, long position) {
     EncodedBatch batch = buffer.view(entry, view);
     SquadReplica squad = entry.agent.squad;
-    // If a new epoch has begun since, this replica may already have told others all that it has.
-    if (squad.partners().contains(peer) && !ack.declined().contains(position)) {
+    if (isTaken(entry, peer, ack, position)) {
       RangeSet refused = ack.refusedAt(position);
       if (refused == null && entry.contradicted == null) {
         quickest = peer;
@@ -314,6 +355,11 @@ public final class ReplicationStream {
     }
     stopAwaitingOne(entry);
     return batch.count();
+  }
+
+  private static boolean isTaken(StreamEntry entry, Peer peer, PeerMessage.Ack ack, long position) {
+    // If a new epoch has begun since, this replica may already have told others all that it has.
+    return entry.agent.squad.partners().contains(peer) && !ack.declined().contains(position);
   }
 
   /** Confirms what the partner has not refused and no other has confirmed; false if it cannot. */
@@ -369,6 +415,11 @@ public final class ReplicationStream {
     unfinishedBytes -= entry.length;
     if (entry.urgent && --unfinishedUrgent == 0) {
       cancelHedge();
+    }
+    while (entry.urgent
+        && !urgentPositions.isEmpty()
+        && buffer.at(urgentPositions.getFirst()).awaited == 0) {
+      urgentPositions.removeFirst();
     }
   }
 

@@ -29,12 +29,24 @@ final class StreamReceiver {
   /** A replay's probes queue behind its blocks. */
   private static final long REPLAY_SILENCE_MS = Timings.DEAD_MS;
 
+  /** An event that is folded costs about as much to settle as this many that are not. */
+  private static final int FOLDED_COST = 32;
+
+  /** What one step settles, in events that are not folded: about one slice's time. */
+  private static final int STEP_COST = 4 * Scheduler.STEP_EVENTS;
+
   private static final class PendingBlock {
     final PeerMessage.Append append;
 
     /** By record, its agent once it is stored, or null if it was declined. */
     final List<@Nullable AgentReplica> agents;
 
+    /** It stands before the next record to settle. */
+    final ByteReader unsettled;
+
+    int settledRecords;
+    long nextPosition;
+    boolean hasUrgent;
     boolean hurried;
     boolean synced;
     boolean orphaned;
@@ -43,6 +55,8 @@ final class StreamReceiver {
       this.append = append;
       agents = new ArrayList<>(Math.clamp(append.through() - append.from(), 0, append.length()));
       hurried = append.prompt();
+      unsettled = records();
+      nextPosition = append.from();
     }
 
     ByteReader records() {
@@ -63,6 +77,12 @@ final class StreamReceiver {
 
   /** The blocks that wait for a sync, here or at the sender. The sender's window bounds them. */
   private final Deque<PendingBlock> unsynced = new ArrayDeque<>();
+
+  /** The blocks that are synced at both ends, and are being settled a step at a time. */
+  private final Deque<PendingBlock> settling = new ArrayDeque<>();
+
+  private final Scheduler.Job settleStep = this::settleStep;
+  private boolean stepQueued;
 
   // The exceptions, by position. Every acknowledgement repeats them until the sender is past them.
   private final RangeSet declined = new RangeSet();
@@ -123,6 +143,9 @@ final class StreamReceiver {
         logs.sync(priority, () -> {});
       }
     }
+    if (append.prompt() && !settling.isEmpty()) {
+      settling.getLast().hurried = true;
+    }
     advance();
     if (append.probe() || (append.prompt() && acknowledged < answered)) {
       acknowledge();
@@ -149,7 +172,7 @@ final class StreamReceiver {
     block.orphaned = false;
     int record = 0;
     for (ByteReader in = block.records(); in.remaining() > 0 && !closed; record++) {
-      in.varint();
+      block.hasUrgent |= (in.varint() & 1) != 0;
       EncodedBatch batch = view.readRecord(block.append.records(), in);
       // Those after a repeat that has to be fetched are only looked at, so that one fetch serves
       // all.
@@ -179,39 +202,89 @@ final class StreamReceiver {
         && unsynced.getFirst().synced
         && unsynced.getFirst().append.through() <= senderSynced) {
       PendingBlock block = unsynced.removeFirst();
-      stripe.scheduler().run(priority, () -> settle(block));
+      settling.add(block);
+      if (block.hasUrgent && !settleUrgentAhead(block)) {
+        // A Violation may be waiting for it, behind all earlier batches.
+        settleSome(Integer.MAX_VALUE);
+      }
+    }
+    if (!stepQueued && !settling.isEmpty()) {
+      stepQueued = true;
+      stripe.scheduler().run(priority, settleStep);
     }
   }
 
-  private int settle(PendingBlock block) {
-    if (closed) {
-      orphan(block);
-      return 0;
-    }
-    prefetch(block);
-    int events = 0;
-    long position = block.append.from();
+  /**
+   * Gives a fold the block's urgent batches ahead of the rounds before them, which take
+   * milliseconds. They are answered in their turn. Returns false if one must wait for that.
+   */
+  private boolean settleUrgentAhead(PendingBlock block) {
     ByteReader in = block.records();
     for (AgentReplica agent : block.agents) {
-      long head = in.varint();
-      position += head >> 1;
+      boolean urgent = (in.varint() & 1) != 0;
       EncodedBatch batch = view.readRecord(block.append.records(), in);
-      events += batch.count();
-      RangeSet refused = agent == null ? null : settle(agent, batch, (head & 1) != 0);
-      if (refused == null) {
-        declined.add(position, position);
-        stripe.count(Counters.Name.BATCHES_DECLINED, 1);
-      } else if (!refused.isEmpty()) {
-        conflicts.put(position, refused);
+      if (urgent && agent != null && agent.squad.isActive()) {
+        if (!copy.mayPass(agent, batch)) {
+          return false;
+        }
+        RangeSet _ = settle(agent, batch, true);
       }
-      position++;
     }
-    answered = block.append.through();
-    unanswered--;
-    if (block.hurried) {
-      acknowledge();
+    return true;
+  }
+
+  private int settleStep() {
+    int events = settleSome(STEP_COST);
+    stepQueued = !settling.isEmpty();
+    if (stepQueued) {
+      stripe.scheduler().defer(priority, settleStep);
     }
     return Scheduler.costOf(events);
+  }
+
+  /** Settles records in their order until they have cost that much, and returns the events. */
+  private int settleSome(int mostCost) {
+    int events = 0;
+    long cost = 0;
+    boolean owesAnswer = false;
+    while (!settling.isEmpty() && cost < mostCost) {
+      PendingBlock block = settling.getFirst();
+      if (block.settledRecords == 0) {
+        prefetch(block);
+      }
+      while (block.settledRecords < block.agents.size() && cost < mostCost) {
+        AgentReplica agent = block.agents.get(block.settledRecords++);
+        int count = settleNext(block, agent);
+        events += count;
+        cost += agent != null && agent.squad.isActive() ? (long) FOLDED_COST * count : count;
+      }
+      if (block.settledRecords == block.agents.size()) {
+        settling.removeFirst();
+        answered = block.append.through();
+        unanswered--;
+        owesAnswer |= block.hurried;
+      }
+    }
+    if (owesAnswer) {
+      acknowledge();
+    }
+    return events;
+  }
+
+  private int settleNext(PendingBlock block, @Nullable AgentReplica agent) {
+    long head = block.unsettled.varint();
+    long position = block.nextPosition + (head >> 1);
+    block.nextPosition = position + 1;
+    EncodedBatch batch = view.readRecord(block.append.records(), block.unsettled);
+    int count = batch.count();
+    RangeSet refused = agent == null ? null : settle(agent, batch, (head & 1) != 0);
+    if (refused == null) {
+      declined.add(position, position);
+      stripe.count(Counters.Name.BATCHES_DECLINED, 1);
+    } else if (!refused.isEmpty()) {
+      conflicts.put(position, refused);
+    }
+    return count;
   }
 
   private @Nullable RangeSet settle(AgentReplica agent, EncodedBatch batch, boolean urgent) {
@@ -237,6 +310,9 @@ final class StreamReceiver {
       logs.store()
           .sync(
               () -> {
+                if (!settling.isEmpty()) {
+                  settling.getLast().hurried = true;
+                }
                 if (acknowledged < answered && !closed) {
                   acknowledge();
                 }
@@ -258,6 +334,8 @@ final class StreamReceiver {
     closed = true;
     unsynced.forEach(this::orphan);
     unsynced.clear();
+    settling.forEach(this::orphan);
+    settling.clear();
   }
 
   private void orphan(PendingBlock block) {

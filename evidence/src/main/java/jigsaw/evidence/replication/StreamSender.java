@@ -164,7 +164,11 @@ final class StreamSender {
   }
 
   boolean hasAckToFollow() {
-    return ack != null && answered < ack.through();
+    return hasMoreToFollowThan(0);
+  }
+
+  boolean hasMoreToFollowThan(int entries) {
+    return acknowledged() - answered > entries;
   }
 
   void onAck(PeerMessage.Ack next) {

@@ -27,3 +27,29 @@ That threshold is now a setting of the store, and seeds from 22,000,000,000 cut 
 That sabotage was tried again for a few minutes, with moves, and was again not caught.
 
 [A month of history](month.md) has the figures.
+
+## Many logs at once
+
+That refill reached 42 to 64 MB/s, and 4 with many short logs. Reading the code gave four limits:
+
+| limit | now |
+|---|---|
+| A request named one agent, whose blocks lie one in each segment. So each block cost a read, and often an open | It names 32 neighbours, and one read serves them all |
+| A log of under 4,096 entries went event by event | Any gap of over 256 goes as blocks |
+| An agent's next request waited until its last answer was in a segment | It leaves at once, and up to 16 MiB are under way |
+| The segment's writer rested after each 128 KiB | With shipped blocks it syncs each MiB, and does not rest |
+
+They were not timed apart. `ReplicationBenchmark` runs three replicas in one process, here on nine cores of a busy machine, with 4,500 agents and the standard live load.
+Its blocks are 850 bytes, under half the usual size. The times include the replica's start.
+
+| events of each agent | segments | seconds | MB/s | urgent p99 before; meanwhile, ms |
+|---|---|---|---|---|
+| 40,000 | 307 MB | 2.3 | 136 | 30; 21 |
+| 60,000 | 462 MB | 3.2 | 146 | 89; 43 |
+| 80,000 | 614 MB | 6.3 | 97 | 34; 237 |
+| 2,500 | 18 MB | 2.3 | 8 | 28; 56 |
+
+**So 200 MB/s is still missed.** No thread was full, and the profile has no part over a fifth. The compiler took more than a core, and a peer reads its next answer only once it has sent the last.
+The short logs are half in the peers' memory, which goes event by event.
+
+The first runs gave 4 to 5 MB/s, before and after. The benchmark has no shard, so the empty replica took its peers for stalled, and began to fold. A replica that folds takes no blocks.

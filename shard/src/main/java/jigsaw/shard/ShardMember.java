@@ -339,6 +339,7 @@ public final class ShardMember implements StateMachine {
     return state.snapshot()::toBytes;
   }
 
+  @Override
   public void snapshotSoon(Consumer<Image> taken) {
     stateLoop.snapshot(out -> taken.accept(out::toBytes));
   }
@@ -354,6 +355,7 @@ public final class ShardMember implements StateMachine {
                 }));
   }
 
+  @Override
   public void restore(byte[] snapshot, Runnable complete) {
     proposer.dropDraft();
     stateLoop.restore(snapshot, head, () -> repair.complete(() -> group.loop().execute(complete)));

@@ -112,6 +112,7 @@ public record MissionApplication(
     ResumedBases.refuseMoves(mission, amendment.mission(), edgeMs);
     requireSoundPermits(mission, amendment.mission(), edgeMs);
     requireKnownTypes(amendment.mission());
+    requireGatewaysInUse(amendment.mission());
     long earliestMs = Backdating.earliestMs(current, nowMs);
     if (edgeMs < earliestMs
         && PermitHistory.differs(mission, amendment.mission(), edgeMs, earliestMs)) {
@@ -283,6 +284,12 @@ public record MissionApplication(
             "%s is a %s rule, which a cluster takes only after 'jigsaw cluster finalize'"
                 .formatted(rule.name(), rule.type()));
       }
+    }
+  }
+
+  private static void requireGatewaysInUse(Mission after) {
+    if (!FormatChange.GATEWAYS.isInUse() && after.agents().stream().anyMatch(AgentSpec::hasGateway)) {
+      throw new RefusedChangeException("a roster can name a gateway only after 'jigsaw cluster finalize'");
     }
   }
 

@@ -1,5 +1,6 @@
 package jigsaw.control.orders;
 
+import java.util.Map;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -82,11 +83,16 @@ public final class MissionChanges {
   /** One for much later is a change for now with a later first window, and so holds up nothing. */
   public static Administration.Change enrolAgain(
       String agent, String key, @Nullable Fix start, long fromMs) {
+    return enrolAgain(Map.of(agent, key), start, fromMs);
+  }
+
+  /** The same for several agents, each with its key. */
+  public static Administration.Change enrolAgain(Map<String, String> keys, @Nullable Fix start, long fromMs) {
     return (current, nowMs) ->
         dated(
                 Plans.liesAhead(current.mission(), fromMs, nowMs) ? SOON : fromMs,
                 (mission, edgeMs) ->
-                    Amendment.enrolAgain(mission, agent, key, start, edgeMs, fromMs))
+                    Amendment.enrolAgain(mission, keys, start, edgeMs, fromMs))
             .applyTo(current, nowMs);
   }
 

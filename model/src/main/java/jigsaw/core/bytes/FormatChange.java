@@ -76,6 +76,9 @@ public enum FormatChange {
   /** An order can add one permit to a place, without restating the place. */
   NAMED_PERMIT_GRANTS(4),
 
+  /** A roster row can name the gateway that signs for its robot. */
+  GATEWAYS(4),
+
   /** Replicas tell each other when two of them have lost their disks. */
   LOST_REPLICAS(4),
   /** A shard gives credit for reports, and urgent facts have a topic of their own. */

@@ -1,5 +1,9 @@
 package jigsaw.core.change;
 
+import java.util.TreeMap;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.Map;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -135,13 +139,34 @@ public record Amendment(Mission mission, List<String> changes) {
    */
   public static Amendment enrolAgain(
       Mission current, String name, String key, @Nullable Fix start, long fromMs, long joinMs) {
-    int earlier = agentNamed(current, name);
-    if (current.agents().stream().anyMatch(agent -> agent.key().equals(key))) {
-      throw new IllegalArgumentException("that key has been used; a new log needs a new one");
-    }
+    return enrolAgain(current, Map.of(name, key), start, fromMs, joinMs);
+  }
+
+  /** The same for several agents in one change, each with its key. */
+  public static Amendment enrolAgain(
+      Mission current, Map<String, String> keys, @Nullable Fix start, long fromMs, long joinMs) {
+    Set<String> used = new HashSet<>();
+    current.agents().forEach(agent -> used.add(agent.key()));
     long changeMs = changeEdge(current, fromMs);
     long edgeMs = changeEdge(current, Math.max(fromMs, joinMs));
     MissionDraft draft = new MissionDraft(current);
+    Set<Integer> ended = new HashSet<>();
+    for (Map.Entry<String, String> key : new TreeMap<>(keys).entrySet()) {
+      int earlier = agentNamed(current, key.getKey());
+      if (!used.add(key.getValue())) {
+        throw new IllegalArgumentException("that key has been used; a new log needs a new one");
+      }
+      if (!ended.add(earlier)) {
+        throw new IllegalArgumentException(key.getKey() + " is named twice");
+      }
+      beginLog(draft, earlier, key.getValue(), start, edgeMs);
+      draft.note("+ agent " + key.getKey() + ", with a new log and key" + laterThan(changeMs, edgeMs));
+    }
+    return draft.finish(changeMs);
+  }
+
+  private static void beginLog(MissionDraft draft, int earlier, String key, @Nullable Fix start, long edgeMs) {
+    Mission current = draft.current;
     ServicePeriod service = draft.service(earlier);
     if (!service.lost() || service.leavesMs() > edgeMs) {
       end(draft, earlier, Math.min(edgeMs, service.leavesMs()), true);
@@ -155,8 +180,6 @@ public record Amendment(Mission mission, List<String> changes) {
     }
     draft.join(
         row.withKey(key).withStart(start).withArea(draft.asNowDrawn(row.area())), edgeMs, earlier);
-    draft.note("+ agent " + name + ", with a new log and key" + laterThan(changeMs, edgeMs));
-    return draft.finish(changeMs);
   }
 
   private static void end(MissionDraft draft, int agent, long edgeMs, boolean lost) {

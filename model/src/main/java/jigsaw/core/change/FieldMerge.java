@@ -84,7 +84,8 @@ final class FieldMerge {
             row.present().key(),
             ofRangeLimit(row.of(one -> Optional.ofNullable(one.rangeLimit()))),
             row.mergedNames(AgentSpec::tags),
-            row.merged(AgentSpec::maxHeightM));
+            row.merged(AgentSpec::maxHeightM),
+ row.merged(AgentSpec::gateway));
     return alone.present().withAgents(List.of(merged)).withAreas(area);
   }
 

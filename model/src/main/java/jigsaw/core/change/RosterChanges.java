@@ -91,6 +91,7 @@ record RosterChanges(MissionDraft draft, long fromMs, long joinMs) {
     compare("max_emit", emitLimit(held), emitLimit(stated), differences);
     compare("tags", Unicode.composed(held.tags()), Unicode.composed(stated.tags()), differences);
     compare("max_height", heightLimit(held), heightLimit(stated), differences);
+    compare("gateway", gatewayOf(held), gatewayOf(stated), differences);
     if (held.area() != stated.area()) {
       differences.add("area " + areaName(held) + " -> " + areaName(stated));
     }
@@ -145,6 +146,10 @@ record RosterChanges(MissionDraft draft, long fromMs, long joinMs) {
                 rangeLimit.rangeM(),
                 rangeLimit.baseLatE7() / Geo.DEGREE,
                 rangeLimit.baseLonE7() / Geo.DEGREE);
+  }
+
+  private static String gatewayOf(AgentSpec agent) {
+    return agent.hasGateway() ? agent.gateway() : "none";
   }
 
   private static String heightLimit(AgentSpec agent) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param key its Ed25519 public key in base64, or empty if it has none yet
  * @param rangeLimit its range, or null if it has none
  * @param maxHeightM how far above the ground it can be, or {@link #ANY_HEIGHT}
+ * @param gateway the gateway that holds its key and signs for it, or empty if it signs for itself
  */
 public record AgentSpec(
     String name,
@@ -28,10 +29,16 @@ public record AgentSpec(
     String key,
     @Nullable RangeLimit rangeLimit,
     List<String> tags,
-    double maxHeightM) {
+    double maxHeightM,
+    String gateway) {
   public static final double ANY_HEIGHT = Double.POSITIVE_INFINITY;
   public static final long UNLIMITED = Long.MAX_VALUE;
   public static final int NO_AREA = -1;
+
+  /** A row of a robot that signs for itself. */
+  public AgentSpec(String name, String squad, String region, @Nullable Fix start, double maxSpeedMps, List<String> kinds, double sensorRangeM, long maxEmit, int area, String key, @Nullable RangeLimit rangeLimit, List<String> tags, double maxHeightM) {
+    this(name, squad, region, start, maxSpeedMps, kinds, sensorRangeM, maxEmit, area, key, rangeLimit, tags, maxHeightM, "");
+  }
 
   /** A row with no range, tags or greatest height. */
   public AgentSpec(
@@ -137,6 +144,14 @@ public record AgentSpec(
     return edited(row -> row.maxHeightM = metres);
   }
 
+  public AgentSpec withGateway(String newGateway) {
+    return edited(row -> row.gateway = newGateway);
+  }
+
+  public boolean hasGateway() {
+    return !gateway.isEmpty();
+  }
+
   public boolean hasAnyOf(List<String> wanted) {
     for (String tag : tags) {
       if (Unicode.contains(wanted, tag)) {
@@ -162,7 +177,8 @@ public record AgentSpec(
         row.key,
         row.rangeLimit,
         row.tags,
-        row.maxHeightM);
+        row.maxHeightM,
+        row.gateway);
   }
 
   /** The columns in which a copy of this row may differ. */
@@ -178,5 +194,6 @@ public record AgentSpec(
     @Nullable RangeLimit rangeLimit = rangeLimit();
     List<String> tags = tags();
     double maxHeightM = maxHeightM();
+    String gateway = gateway();
   }
 }

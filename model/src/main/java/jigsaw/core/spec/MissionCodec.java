@@ -33,6 +33,9 @@ public final class MissionCodec {
   /** The same for its tags and its height, which come before that. */
   private static final int HAS_TAGS = -3;
 
+  /** The same for its gateway, which comes first of all. */
+  private static final int HAS_GATEWAY = -4;
+
   /** Stands where a place's span would, and puts its terms first. */
   private static final int HAS_TERMS = 2;
 
@@ -225,6 +228,9 @@ public final class MissionCodec {
         .list(agent.kinds(), (kind, to) -> to.text(kind))
         .float64(agent.sensorRangeM())
         .varint(agent.maxEmit());
+    if (agent.hasGateway()) {
+      out.signed(HAS_GATEWAY).text(agent.gateway());
+    }
     if (!agent.tags().isEmpty() || agent.maxHeightM() != AgentSpec.ANY_HEIGHT) {
       out.signed(HAS_TAGS)
           .list(agent.tags(), (tag, to) -> to.text(tag))
@@ -250,6 +256,10 @@ public final class MissionCodec {
             AgentSpec.NO_AREA,
             "");
     int area = (int) in.signed();
+    if (area == HAS_GATEWAY) {
+      unbounded = unbounded.withGateway(in.text());
+      area = (int) in.signed();
+    }
     if (area == HAS_TAGS) {
       unbounded = unbounded.withTags(in.list(ByteReader::text)).withMaxHeight(in.float64());
       area = (int) in.signed();

@@ -117,7 +117,8 @@ public record RosterHistory(AgentSpec latest, ServicePeriod service) {
         one.key(),
         looser(one.rangeLimit(), other.rangeLimit()),
         Stream.concat(one.tags().stream(), other.tags().stream()).distinct().toList(),
-        Math.max(one.maxHeightM(), other.maxHeightM()));
+        Math.max(one.maxHeightM(), other.maxHeightM()),
+ one.gateway());
   }
 
   private static @Nullable RangeLimit looser(@Nullable RangeLimit one, @Nullable RangeLimit other) {

@@ -1,5 +1,6 @@
 package jigsaw.summary.doubts;
 
+import jigsaw.core.log.OnlyAction;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -405,7 +406,7 @@ public final class PositionTracker {
     }
     for (Rule rule : rulebook.rules()) {
       if (blind && doubts.hides(rule, new Concerns(event.label()), event.timeMs())) {
-        doubt(rule, event, Missing.Cause.BLIND, event.value());
+        doubtBlind(rule, event);
       } else if (!event.hasFix() && rule.filter().needsFix(event)) {
         doubt(rule, event, Missing.Cause.NO_FIX, event.timeMs());
       }
@@ -414,6 +415,19 @@ public final class PositionTracker {
           doubt(rule, place, event, Missing.Cause.NO_FIX, event.timeMs());
         }
       }
+    }
+  }
+
+  private void doubtBlind(Rule rule, EventView blind) {
+    Event only = rulebook.mission().tolerance().isNone() ? null : OnlyAction.of(blind);
+    if (only == null || !rule.filter().needsFix(only)) {
+      doubt(rule, blind, Missing.Cause.BLIND, blind.value());
+      return;
+    }
+    DoubtTerms weight = rule.summary().weigh(only);
+    Doubt doubt = spreading(rule, Doubt.ANY_PLACE, blind, Missing.Cause.NO_FIX, blind.value(), true, weight);
+    if (doubt != null) {
+      doubts.raise(doubt, blind.timeMs());
     }
   }
 

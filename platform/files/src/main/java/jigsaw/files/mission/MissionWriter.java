@@ -138,6 +138,7 @@ final class MissionWriter {
               mission.isStored(index) ? RosterReader.STORED : "",
               String.join(" ", agent.tags()),
               agent.maxHeightM() == AgentSpec.ANY_HEIGHT ? "" : Values.format(agent.maxHeightM()),
+              agent.gateway(),
               agent.key()));
     }
     return CsvTable.MAPPER

@@ -52,6 +52,7 @@ final class RosterReader {
           "state",
           "tags",
           "max_height",
+          "gateway",
           "key");
   static final String STORED = "stored";
   static final String KIND_SEPARATORS = "[\\s\\p{Z},;|，；、]+";
@@ -272,10 +273,11 @@ final class RosterReader {
         optional(row, "key", RosterReader::key, ""),
         rangeM < 0 || start == null ? null : new RangeLimit(start.latE7(), start.lonE7(), rangeM),
         tags,
-        optional(row, "max_height", size, AgentSpec.ANY_HEIGHT));
+        optional(row, "max_height", size, AgentSpec.ANY_HEIGHT),
+ optional(row, "gateway", text -> group(row, "gateway", text), ""));
   }
 
-  /** A squad or a region, as it was first spelt. */
+  /** A squad, a region or a gateway, as it was first spelt. */
   private String group(CsvTable.Row row, String column, String text) {
     String first =
         groupSpellings.computeIfAbsent(column + Spelling.bare(Values.name(text)), _ -> text);

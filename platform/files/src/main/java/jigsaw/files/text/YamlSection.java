@@ -58,6 +58,11 @@ public final class YamlSection {
 
   /** The file's top mapping. Throws InputException if there is none. */
   public static YamlSection parse(Path file, FileProblems findings) {
+    return parse(file, findings, "a mission, with the keys name, starts, roster and rules");
+  }
+
+  /** The same for a file of another kind, which {@code expected} describes. */
+  public static YamlSection parse(Path file, FileProblems findings, String expected) {
     Optional<Node> root;
     try {
       String text = TextFile.read(file);
@@ -74,7 +79,7 @@ public final class YamlSection {
       return new YamlSection(file, mapping, findings);
     }
     throw new InputException(
-        file.toString(), 1, "expected a mission, with the keys name, starts, roster and rules");
+        file.toString(), 1, "expected " + expected);
   }
 
   /** The library composes by recursion, and has no limit of its own. */
@@ -98,6 +103,11 @@ public final class YamlSection {
         misspelt.add(meant);
       }
     }
+  }
+
+  /** In the file's order. */
+  public List<String> keys() {
+    return List.copyOf(entries.keySet());
   }
 
   /** Whether the key has a value, or would have but for a mistake that is already reported. */

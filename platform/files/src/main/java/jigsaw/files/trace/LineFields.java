@@ -54,23 +54,24 @@ final class LineFields {
   static final ObjectReader EXACT =
       MAPPER.reader().with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
-  private final LineSplitter line;
   private final JsonToken[] tokens = new JsonToken[FIELDS.length];
   private final String[] texts = new String[FIELDS.length];
   private final long[] integers = new long[FIELDS.length];
   private final double[] decimals = new double[FIELDS.length];
+  private byte[] bytes = {};
+  private int start;
+  private int length;
   private int present;
   private int used;
 
-  LineFields(LineSplitter line) {
-    this.line = line;
-  }
-
-  /** Parses the splitter's current line. */
-  void parse() {
+  /** Parses a line. Its bytes must stay as they are while its fields are asked for. */
+  void parse(byte[] line, int lineStart, int lineLength) {
+    bytes = line;
+    start = lineStart;
+    length = lineLength;
     present = 0;
     used = 0;
-    try (JsonParser in = MAPPER.createParser(line.bytes(), line.start(), line.length())) {
+    try (JsonParser in = MAPPER.createParser(bytes, start, length)) {
       if (in.nextToken() != JsonToken.START_OBJECT) {
         throw new IllegalArgumentException("expected one JSON object on each line");
       }
@@ -134,7 +135,7 @@ final class LineFields {
     if ((present & ~used) == 0) {
       return null;
     }
-    ObjectNode rest = (ObjectNode) EXACT.readTree(line.bytes(), line.start(), line.length());
+    ObjectNode rest = (ObjectNode) EXACT.readTree(bytes, start, length);
     for (Field field : FIELDS) {
       if ((used & (1 << field.ordinal())) != 0) {
         rest.remove(Json.word(field));

@@ -114,20 +114,21 @@ final class ParsedLines {
   }
 
   private Block parse(LineSplitter lines) throws IOException {
-    LineFields fields = new LineFields(lines);
+    LineFields fields = new LineFields();
     LineDecoder decoder = new LineDecoder(fields, mission, roster, kinds);
     List<Parsed> parsed = new ArrayList<>();
     while (lines.advance()) {
-      parsed.add(parse(lines.number(), fields, decoder));
+      parsed.add(parse(lines, fields, decoder));
     }
     return new Block(parsed, lines.number() - 1);
   }
 
-  private Parsed parse(long at, LineFields fields, LineDecoder decoder) {
+  private Parsed parse(LineSplitter line, LineFields fields, LineDecoder decoder) {
+    long at = line.number();
     int agent = NONE;
     long seq = NONE;
     try {
-      fields.parse();
+      fields.parse(line.bytes(), line.start(), line.length());
       if (decoder.isLink()) {
         return new Parsed(at, agent, seq, decoder.link(), "");
       }

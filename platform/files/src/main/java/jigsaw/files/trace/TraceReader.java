@@ -32,21 +32,11 @@ import tools.jackson.databind.JsonNode;
  */
 public final class TraceReader implements TraceSource {
   private static final int MAX_PROBLEMS = 20;
-  private static final int MAX_REMARKS = 100;
-  private static final int MAX_VETTED = 1000;
-  private static final List<String> ACTION_TYPES = List.of("collect", "emit", "blind", "off");
 
   private final String file;
-  private final Mission mission;
   private final boolean evidence;
-  private final Consumer<FileProblem> notes;
+  private final EventVetting vetting;
   private final ParsedLines lines;
-  private final Set<String> kinds;
-  private final Set<String> ownActions;
-  private final Set<String> sites = new HashSet<>();
-  private final Map<String, String> siteOfBareName = new HashMap<>();
-  private final Set<String> remarked = new HashSet<>();
-  private final Set<List<Object>> vetted = new HashSet<>();
   private final long[] lastSeq;
   private final List<FileProblem> problems = new ArrayList<>();
   private long lastTimeMs;
@@ -54,10 +44,8 @@ public final class TraceReader implements TraceSource {
   private TraceReader(
       InputStream in, String file, Mission mission, boolean evidence, Consumer<FileProblem> notes) {
     this.file = file;
-    this.mission = mission;
     this.evidence = evidence;
-    this.notes = notes;
-    kinds = Names.kindsOf(mission);
+    Set<String> kinds = Names.kindsOf(mission);
     try {
       lines = new ParsedLines(in, mission, kinds, evidence);
     } catch (IOException e) {
@@ -65,13 +53,8 @@ public final class TraceReader implements TraceSource {
       throw InputException.of(file, e);
     }
     lastSeq = new long[mission.agents().size()];
-    ownActions = mission.ownActions();
-    for (RuleSpec rule : evidence ? List.<RuleSpec>of() : mission.rules()) {
-      for (PlaceSpec place : rule.places()) {
-        sites.add(Unicode.composed(place.name()));
-        siteOfBareName.put(Spelling.bare(place.name()), place.name());
-      }
-    }
+    // Stored events are not vetted, so their reader need not know the places.
+    vetting = new EventVetting(evidence ? mission.withRules(List.of()) : mission, kinds, remark -> notes.accept(here(remark)));
   }
 
   /** A trace in time order. Its events are numbered as they are read. */
@@ -139,7 +122,7 @@ public final class TraceReader implements TraceSource {
         throw new IllegalArgumentException(parsed.problem());
       }
       if (!evidence && line instanceof TraceLine.Recorded(int agent, Event event)) {
-        vet(event);
+        vetting.vet(event);
         line = new TraceLine.Recorded(agent, event.stamped(seq, event.timeMs()));
       }
       long beforeMs = lastTimeMs;
@@ -171,68 +154,6 @@ public final class TraceReader implements TraceSource {
               + "; a trace holds all of an agent's events");
     }
     return seq;
-  }
-
-  private void vet(Event event) {
-    boolean acts = event.type() == EventType.COLLECT || event.type() == EventType.EMIT;
-    boolean in1970 = event.timeMs() < 1L << 32;
-    // Presence and doubt carry over the start. An action would count for nothing.
-    if (event.timeMs() < mission.startsMs() && (acts || in1970)) {
-      boolean seconds = in1970 && event.timeMs() * 1000 >= mission.startsMs();
-      throw new IllegalArgumentException(
-          "the event's time, "
-              + Times.format(event.timeMs())
-              + ", is before the mission starts at "
-              + Times.format(mission.startsMs())
-              + (seconds ? "; is it in seconds, not milliseconds?" : ""));
-    }
-    String label = event.label();
-    if (event.timeMs() >= mission.endOf(mission.lastWindow())) {
-      remark("events from here on are after the mission's end, and have no verdicts");
-    } else if (event.type() == EventType.COLLECT
-        && !kinds.contains(Spelling.spelling(kinds, label))) {
-      throw new IllegalArgumentException(Spelling.unknown("kind", label, kinds));
-    } else if (event.type() == EventType.OTHER) {
-      vetOtherType(event);
-    } else if (!event.extra().isEmpty()) {
-      ActionLookalikes.refuse(event, kinds);
-    }
-    if (!event.site().isEmpty() && !sites.contains(Unicode.composed(event.site()))) {
-      vetUnknownSite(event.site());
-    }
-  }
-
-  private void vetUnknownSite(String site) {
-    String meant = siteOfBareName.get(Spelling.bare(site));
-    if (meant != null) {
-      throw new IllegalArgumentException(
-          "no rule knows the site '%s'; did you mean '%s'?".formatted(site, meant));
-    }
-    remark("no rule knows the site '" + site + "', so this counts for every site in range");
-  }
-
-  private void vetOtherType(Event event) {
-    String type = event.label();
-    JsonNode rest = ActionLookalikes.fieldsOf(event);
-    // Comparing spellings is slow, and a trace has few types.
-    List<Object> form = List.of(type, ActionLookalikes.telltales(rest));
-    if (vetted.contains(form) || ownActions.contains(type)) {
-      return;
-    }
-    ActionLookalikes.refuse(event, kinds);
-    if (vetted.size() < MAX_VETTED) {
-      vetted.add(form);
-    }
-    String meant = rest.has("amount") ? "emit" : Spelling.suggestion(type, ACTION_TYPES);
-    if (meant != null) {
-      remark("the type '" + type + "' counts only as a position; did you mean '" + meant + "'?");
-    }
-  }
-
-  private void remark(String remark) {
-    if (remarked.size() < MAX_REMARKS && remarked.add(remark)) {
-      notes.accept(here(remark));
-    }
   }
 
   /** A problem at the line that was read last. */

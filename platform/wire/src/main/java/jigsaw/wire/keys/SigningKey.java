@@ -60,6 +60,11 @@ public final class SigningKey {
         sign(Statements.marker(mission, agent, account)));
   }
 
+  /** Shows that the report comes from the gateway that holds this agent's key. */
+  public byte[] signGatewayReport(String mission, String agent, String report) {
+    return sign(Statements.gatewayReport(mission, agent, report));
+  }
+
   private byte[] sign(byte[] statement) {
     byte[] signature = new byte[Ed25519.SIGNATURE_SIZE];
     Ed25519.sign(seed, 0, publicKey, 0, statement, 0, statement.length, signature, 0);

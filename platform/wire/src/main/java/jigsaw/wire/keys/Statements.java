@@ -17,6 +17,10 @@ final class Statements {
     return marker.writeSigned(begin("jigsaw marker 1", mission, agent)).toBytes();
   }
 
+  static byte[] gatewayReport(String mission, String agent, String report) {
+    return begin("jigsaw gateway report 1", mission, agent).text(report).toBytes();
+  }
+
   private static ByteWriter begin(String purpose, String mission, String agent) {
     return new ByteWriter(128).text(purpose).text(mission).text(agent);
   }

@@ -43,6 +43,10 @@ public final class VerifyingKey {
     return verifies(Statements.marker(mission, agent, marker), marker.signature());
   }
 
+  public boolean signedGatewayReport(String mission, String agent, String report, byte[] signature) {
+    return verifies(Statements.gatewayReport(mission, agent, report), signature);
+  }
+
   /** An agent whose roster row has no usable key can sign nothing. */
   public static Optional<VerifyingKey> ifUsable(String key) {
     try {

@@ -82,6 +82,7 @@ public final class Agent {
   private final long markerTurn;
 
   private final int squad;
+  private @Nullable RelayedInput relayed;
   private boolean refusing;
   private boolean restored;
   private boolean inputEnded;
@@ -106,7 +107,7 @@ public final class Agent {
     Mission mission = group.mission();
     name = mission.agents().get(log.agent()).name();
     briefing =
-        group.robotClock().isTrusted() ? null : group.clusterCache().briefing(mission, log.agent());
+        group.robotClock().isRobotsOwn() ? group.clusterCache().briefing(mission, log.agent()) : null;
     Optional<Own> kept =
         Optional.ofNullable(briefing)
             .flatMap(KeptBriefing::read)
@@ -150,7 +151,7 @@ public final class Agent {
     group.clusterCache().partner().ifPresent(uplink::recall);
     log.unmirrored().onDropping(this::reportUnmirrored);
     keyIsUnknown =
-        !group.robotClock().isTrusted()
+        group.robotClock().isRobotsOwn()
             && !mission.agents().get(log.agent()).key().equals(member.key().publicBase64());
     batcher = new Batcher(group, uplink, monitor::sent);
     recorder = new Recorder(group, log, monitor, this::appended);
@@ -217,6 +218,15 @@ public final class Agent {
   /** Takes a robot's line, whose times are by its system clock. */
   public Receipt tell(Line line) {
     return take(line.onSteadyClock(group.robotClock().steady()));
+  }
+
+  /** Where a gateway gives the robot's lines. */
+  public RelayedInput relayed() {
+    if (relayed == null) {
+      Consumer<String> advice = words -> report(Trouble.Kind.LASTING_DOUBT, words);
+      relayed = new RelayedInput(group, log, merge, recorder.doubts(), this::take, advice);
+    }
+    return relayed;
   }
 
   /** Takes a robot's line, whose times are on its steady clock. */
@@ -454,6 +464,9 @@ public final class Agent {
     markerAlarm.stop();
     stagedAlarm.stop();
     time.close();
+    if (relayed != null) {
+      relayed.close();
+    }
     redelivery.close();
     batcher.close();
     uplink.close();

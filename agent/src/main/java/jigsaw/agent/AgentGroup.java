@@ -80,7 +80,7 @@ public final class AgentGroup {
         RobotClock.trusted(setup.clockMs(), loop::wallMs));
   }
 
-  /** A clock that is not trusted is a robot's own, which has one member and a disk of its own. */
+  /** With a robot's own clock, the group has one member and a disk of its own. */
   public AgentGroup(
       Host host,
       Loop loop,
@@ -104,7 +104,7 @@ public final class AgentGroup {
             folder,
             enrolled.endingAt(clusterCache.endsMs()),
             indexes,
-            robotClock.isTrusted()
+            !robotClock.isRobotsOwn()
                 ? null
                 : new Shelf.Room(setup.settings().spoolBytes(), setup.settings().memoryBytes()),
             found -> {
@@ -140,6 +140,11 @@ public final class AgentGroup {
   /** On the loop: false while the disk is too far behind to take events, or has failed. */
   public boolean accepting() {
     return spool.accepting();
+  }
+
+  /** On the loop: runs the task once all that the agents have been told is durable. */
+  public void whenSynced(Runnable task) {
+    spool.whenSynced(false, task);
   }
 
   /** On the loop: begins marking, and connects the agents one by one over the given time. */

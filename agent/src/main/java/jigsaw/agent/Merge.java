@@ -148,6 +148,17 @@ final class Merge {
     return Receipt.NOTED;
   }
 
+  /** Takes a fix that no source vouches by. It enters the log once they have all passed it. */
+  Receipt takeExtraFix(Event fix) {
+    if (!recorder.hasRoom()) {
+      return Receipt.FULL;
+    }
+    off.hear(fix, fix.timeMs());
+    long seq = store(fix);
+    release();
+    return Receipt.of(seq);
+  }
+
   /** Lines that waited are still to come, and the earliest of them has that time. */
   void expect(long timeMs) {
     nextWaitingMs = timeMs;

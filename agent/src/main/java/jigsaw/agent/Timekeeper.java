@@ -93,7 +93,7 @@ final class Timekeeper {
 
   /** Whether events and markers may be stamped now. */
   boolean isSure() {
-    return clock.isSure() && room.isEmpty();
+    return clock.isOfGateway() ? startIfEverSure() : clock.isSure() && room.isEmpty();
   }
 
   boolean wantsSample() {
@@ -102,6 +102,9 @@ final class Timekeeper {
 
   /** Takes a line whose times are on the robot's steady clock. */
   Receipt take(Line line) {
+    if (clock.isOfGateway()) {
+      return takeRelayed(line);
+    }
     long nowMs = clock.steadyMs();
     ResentLines.Finding finding = repeats.find(line);
     if (finding == ResentLines.Finding.REPEAT && redescribes(line)) {
@@ -166,6 +169,29 @@ final class Timekeeper {
     return receipt;
   }
 
+  /** {@link RelayedInput} has judged the line's time, and has dropped it if it was a repeat. */
+  private Receipt takeRelayed(Line line) {
+    if (!startIfEverSure()) {
+      throw new IllegalStateException("a gateway takes no line before it has the cluster's time");
+    }
+    Line timed =
+        line.with(OffPromise.allowingFor(clock.conversionErrorMs(), line.event()))
+            .takenAt(clock.nowMs(), line.timing().spreadMs());
+    if (!line.isNumbered() && line.kind() == Line.Kind.FIX) {
+      return merge.takeExtraFix(timed.event());
+    }
+    return namesOtherConcerns(timed) ? merge.admit(timed) : merge.take(timed);
+  }
+
+  /** A gateway's run begins with the first pong, which may have come to any of its agents. */
+  private boolean startIfEverSure() {
+    if (!startNoted && clock.wasEverSure()) {
+      startNoted = true;
+      merge.restart(staging.takeUncleanStop(), clock.nowMs());
+    }
+    return startNoted;
+  }
+
   /**
    * A blind only grows wider. A fix with no time of its own had none to lose, and holds once its
    * source says that the robot has stayed.
@@ -198,6 +224,10 @@ final class Timekeeper {
       return true;
     }
     clock.noticeLeaps();
+    if (clock.isOfGateway()) {
+      clock.sample(clusterMs, roundTripMs);
+      return startIfEverSure();
+    }
     boolean everSure = clock.wasEverSure();
     long offsetMs = clock.offsetMs();
     long leaptMs = clock.leaptMs();

@@ -31,10 +31,10 @@ import org.locationtech.jts.geom.GeometryFactory;
  * One robot and a {@link FakeSquad} in a simulated world. The mission has one cell, to the north.
  */
 public final class Rig implements GroupListener {
-  static final SigningKey KEY = new SigningKey(new byte[SigningKey.SEED_BYTES]);
+  public static final SigningKey KEY = new SigningKey(new byte[SigningKey.SEED_BYTES]);
   static final long WINDOW_MS = 10_000;
   static final Mission MISSION = mission("trial");
-  static final Placement PLACEMENT =
+  public static final Placement PLACEMENT =
       new Placement(
           1,
           IntStream.range(0, 3)

@@ -20,7 +20,7 @@ import jigsaw.decide.coverage.Ownership;
 import jigsaw.summary.SquadFold;
 
 /** Judges what a {@link FakeSquad} holds with the cluster's fold and decider, by its markers. */
-final class SquadVerdicts implements EventSource {
+public final class SquadVerdicts implements EventSource {
   private final FakeSquad squad;
   private final ReportOutbox outbox = new ReportOutbox();
   private final Decider decider;
@@ -28,7 +28,7 @@ final class SquadVerdicts implements EventSource {
   private Mission mission;
   private SquadFold fold;
 
-  SquadVerdicts(FakeSquad squad, Mission mission) {
+  public SquadVerdicts(FakeSquad squad, Mission mission) {
     this.squad = squad;
     this.mission = mission;
     Rulebook rulebook = new Rulebook(mission);
@@ -48,7 +48,7 @@ final class SquadVerdicts implements EventSource {
     return this;
   }
 
-  SquadVerdicts takeAll() {
+  public SquadVerdicts takeAll() {
     return take(squad.markers.values());
   }
 
@@ -66,7 +66,7 @@ final class SquadVerdicts implements EventSource {
   }
 
   /** The windows for which the rule has ever been given as Clear. */
-  RangeSet clearWindows(int rule) {
+  public RangeSet clearWindows(int rule) {
     RangeSet windows = new RangeSet();
     records.stream()
         .filter(record -> record.rule() == rule && record.isAllClear())

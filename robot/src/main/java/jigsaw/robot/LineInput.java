@@ -1,5 +1,6 @@
 package jigsaw.robot;
 
+import static jigsaw.robot.RobotLineFields.takeNumbersId;
 import static jigsaw.robot.RobotLineFields.clockSetMs;
 import static jigsaw.robot.RobotLineFields.count;
 import static jigsaw.robot.RobotLineFields.lacking;
@@ -56,8 +57,6 @@ public final class LineInput {
   /** After its last line, a client that takes no reply for so long does not read them. */
   private static final Duration UNREAD_AFTER = Duration.ofSeconds(15);
 
-  private static final Concerns NOTHING = Concerns.action("");
-
   /** The doubt for a refused line covers its own time too, if that is no longer ago than this. */
   private static final long PROMPT_MS = 100;
 
@@ -77,6 +76,7 @@ public final class LineInput {
   private final LongSupplier steadyMs;
   private final Function<Line, CompletableFuture<Receipt>> agent;
   private final StreamSources sources = new StreamSources();
+  private final LineGrammar grammar = new LineGrammar(this::event, words -> ConcernsJson.read(words, Names.kindsOf(mission()), mission().ownActions()));
   private volatile Known known;
 
   /** The last three are a {@link jigsaw.agent.RobotAgent}'s mission, steady clock and submit. */
@@ -183,7 +183,7 @@ public final class LineInput {
       CompletableFuture<Receipt> interruption = introduce(speaker, fields, timed);
       long actingMs = takeActingMs(fields);
       boolean begins = speaker.act(actingMs);
-      Line line = speaker.stamp(line(fields, timed, reply, speaker.isBelieved()));
+      Line line = speaker.stamp(grammar.line(fields, timed, reply, speaker.isBelieved()));
       line =
           place == Place.GREETING && line.kind() == Line.Kind.ALIVE
               ? line.as(Line.Kind.VOUCH)
@@ -206,7 +206,7 @@ public final class LineInput {
       cause = String.valueOf(e.getMessage());
     }
     reply.put("recorded", false).put("error", cause);
-    limitsIn(timed, onSocket)
+    grammar.limitsIn(timed, onSocket)
         .ifPresent(
             limits -> {
               var _ = agent.apply(sources.speaker(limits.source(), onSocket).stamp(limits));
@@ -229,16 +229,7 @@ public final class LineInput {
 
   /** Takes the fields with which a source says who it is, and how its last run ended. */
   private CompletableFuture<Receipt> introduce(Speaker speaker, ObjectNode fields, Timed timed) {
-    JsonNode id = fields.remove("numbers_id");
-    if (id != null) {
-      // The birth must be by the clock of this line's 't', since the agent converts both alike.
-      long setByMs =
-          fields.has("numbers_clock_set")
-              ? clockSetMs(fields, "numbers_clock_set") - clockSetMs(fields, "clock_set")
-              : 0;
-      fields.remove("numbers_clock_set");
-      speaker.identify(NumbersId.parse(id.isString() ? id.asString() : "").afterClockSet(setByMs));
-    }
+    takeNumbersId(fields).ifPresent(speaker::identify);
     return fields.path("type").asString("").equals("alive")
             && takeFlag(fields, "interrupted", false)
         ? agent.apply(speaker.interruption(timed.untilMs()))
@@ -250,61 +241,6 @@ public final class LineInput {
     for (Line end : sources.hangUps(steadyMs.getAsLong())) {
       var _ = agent.apply(end);
     }
-  }
-
-  /**
-   * What a refused line still says that its source does not vouch for: all but its concerns, or a
-   * blind's span.
-   */
-  private Optional<Line> limitsIn(Timed refused, boolean onSocket) {
-    try {
-      ObjectNode fields = parse(refused.text());
-      String source = nameField(fields);
-      if (onSocket && !(fields.hasNonNull(source) && fields.hasNonNull(source + "_seq"))) {
-        return Optional.empty();
-      }
-      String type = fields.path("type").asString("");
-      if (type.equals("blind") && fields.path("t").isNumber()) {
-        fields.put("t", (long) fields.path("t").asDouble());
-      }
-      if (statedMs(fields).isEmpty()) {
-        fields.remove(List.of("t", "clock_set"));
-      }
-      JsonNode concerns = fields.path("concerns");
-      JsonNode until = fields.path("until");
-      fields.retain("type", "t", "clock_set", source, source + "_seq");
-      ObjectNode unread = Json.MAPPER.createObjectNode();
-      if (type.equals("blind")) {
-        fields.put("until", until.isNumber() ? (long) Math.ceil(until.asDouble()) : timeMs(until));
-        // The reader wants a start that is not after its end.
-        boolean dated = fields.putIfAbsent("t", fields.get("until")) != null;
-        Line blind = line(fields, refused, unread, false);
-        return Optional.of(
-            dated ? blind : blind.writtenBetween(refused.fromMs(), refused.untilMs()));
-      } else if (type.equals("alive") && !concerns.isMissingNode() && !concerns.isNull()) {
-        Line alive = line(fields.put("still", false), refused, unread, false);
-        // Kept lines may follow on a socket, so with no time of its own it vouches for none.
-        alive =
-            alive.ownTime() || !onSocket
-                ? alive
-                : alive.writtenBetween(refused.untilMs() - Event.MAX_TIME_MS, refused.untilMs());
-        return Optional.of(alive.concerning(unchecked(concerns)));
-      }
-    } catch (InputException | JacksonException | IllegalArgumentException _) {
-      // It is doubt at its own time, like any line that cannot be read.
-    }
-    return Optional.empty();
-  }
-
-  /** A word that the mission does not know speaks for nothing, until it does. */
-  private static Concerns unchecked(JsonNode words) {
-    Concerns all =
-        words
-            .valueStream()
-            .map(word -> word.isString() ? word.asString() : "")
-            .map(word -> new Concerns(word).isAll() ? Concerns.action(word) : new Concerns(word))
-            .reduce(NOTHING, Concerns::and);
-    return all.isAll() ? NOTHING : all;
   }
 
   private static ObjectNode tell(ObjectNode reply, Receipt receipt, @Nullable Throwable stop) {
@@ -323,96 +259,6 @@ public final class LineInput {
           "it has no 't' and had to wait, or no 'clock_set' though the clock has been set, so it is kept as undated, with doubt");
     }
     return receipt.seq() == 0 ? reply : reply.put("seq", receipt.seq());
-  }
-
-  /** Unless its source is believed, it neither records first nor ends any doubt. */
-  private Line line(ObjectNode fields, Timed timed, ObjectNode reply, boolean believed) {
-    boolean ownTime = fields.hasNonNull("t");
-    long setByMs = clockSetMs(fields, "clock_set");
-    boolean corrected = fields.remove("clock_set") != null;
-    String field = nameField(fields);
-    String source = sourceName(fields);
-    JsonNode number = fields.remove(field + "_seq");
-    if (number != null) {
-      fields.remove(field);
-    }
-    String type = fields.path("type").asString("");
-    if (!believed
-        && (type.equals("recovered")
-            || (type.equals("alive") && takeFlag(fields, "records_first", false)))) {
-      reply.put(
-          "note", "with no 'numbers_id', neither 'records_first' nor 'recovered' is believed");
-    }
-    Line line =
-        switch (type) {
-          case "alive" -> signOfLife(Line.Kind.ALIVE, fields, reply);
-          case "end" -> signOfLife(Line.Kind.END, fields, reply);
-          case "recovered" -> believed ? recovered(fields) : forNothing(recovered(fields));
-          default -> Line.of(event(fields, reply));
-        };
-    if (number != null) {
-      line = line.numbered(source, count(number, "'" + field + "_seq' must be a whole number"));
-    }
-    line = corrected ? line.afterClockSet(setByMs) : line;
-    // An off that nothing has followed holds now, whenever it was written.
-    boolean holds = line.event().type() == EventType.OFF && timed.newest();
-    return ownTime || line.kind() == Line.Kind.RECOVERED
-        ? line
-        : line.writtenBetween(holds ? timed.untilMs() : timed.fromMs(), timed.untilMs());
-  }
-
-  private Line signOfLife(Line.Kind kind, ObjectNode fields, ObjectNode reply) {
-    String type = fields.path("type").asString("");
-    boolean placed = fields.has("lat") || fields.has("lon");
-    if (Stream.of("kind", "site", "amount", "until").anyMatch(fields::hasNonNull)
-        || (placed && kind != Line.Kind.ALIVE)) {
-      throw new IllegalArgumentException(
-          "an '%s' cannot tell of an event; send that as a line of its own".formatted(type));
-    }
-    JsonNode concerns = fields.remove("concerns");
-    boolean recordsFirst = takeFlag(fields, "records_first", false);
-    boolean vouchesOnly = !takeFlag(fields, "still", true) && kind == Line.Kind.ALIVE;
-    Line line =
-        placed
-            ? Line.of(Line.Kind.FIX, event(fields.put("type", "position"), reply))
-            : Line.of(
-                vouchesOnly ? Line.Kind.VOUCH : kind,
-                fields.hasNonNull("t") ? timeMs(fields.get("t")) : 0);
-    line = recordsFirst ? line.recordingFirst() : line;
-    return concerns == null
-        ? line
-        : line.concerning(
-            ConcernsJson.read(concerns, Names.kindsOf(mission()), mission().ownActions()));
-  }
-
-  /** The same recovery, which still takes its number, but is of no action at all. */
-  private static Line forNothing(Line recovery) {
-    return Line.recovered(recovery.event().timeMs(), recovery.event().value(), NOTHING);
-  }
-
-  private Line recovered(ObjectNode fields) {
-    if (takeFlag(fields, "first_start", false)) {
-      return Line.recoveredFirstStart(
-          fields.hasNonNull("t") ? timeMs(fields.get("t")) : InstantSource.system().millis());
-    }
-    if (!fields.hasNonNull("from")
-        || !fields.hasNonNull("until")
-        || Stream.of("kind", "site", "amount").anyMatch(fields::hasNonNull)) {
-      throw new IllegalArgumentException(
-          "a 'recovered' has 'from' and 'until', and tells of no action");
-    }
-    long fromMs = timeMs(fields.get("from"));
-    long untilMs = timeMs(fields.get("until"));
-    if (fromMs > untilMs) {
-      throw new IllegalArgumentException("its 'from' is after its 'until'");
-    }
-    JsonNode concerns = fields.get("concerns");
-    return Line.recovered(
-        fromMs,
-        untilMs,
-        concerns == null
-            ? Concerns.ALL
-            : ConcernsJson.read(concerns, Names.kindsOf(mission()), mission().ownActions()));
   }
 
   private Event event(ObjectNode fields, ObjectNode reply) {

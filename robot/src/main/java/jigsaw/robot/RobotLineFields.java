@@ -1,5 +1,8 @@
 package jigsaw.robot;
 
+import tools.jackson.databind.ObjectReader;
+import jigsaw.agent.NumbersId;
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -26,7 +29,7 @@ final class RobotLineFields {
       throw new IllegalArgumentException(
           "the line is longer than " + TimedLines.MAX_LINE_BYTES + " bytes");
     }
-    if (Json.MAPPER.reader().with(StreamReadFeature.STRICT_DUPLICATE_DETECTION).readTree(line)
+    if (Json.STRICT.readTree(line)
         instanceof ObjectNode fields) {
       return fields;
     }
@@ -96,6 +99,20 @@ final class RobotLineFields {
       throw new IllegalArgumentException("'" + name + "' must be true or false");
     }
     return flag == null ? byDefault : flag.asBoolean();
+  }
+
+  static Optional<NumbersId> takeNumbersId(ObjectNode fields) {
+    JsonNode id = fields.remove("numbers_id");
+    if (id == null) {
+      return Optional.empty();
+    }
+    // The birth must be by the clock of this line's 't', since the agent converts both alike.
+    long setByMs =
+        fields.has("numbers_clock_set")
+            ? clockSetMs(fields, "numbers_clock_set") - clockSetMs(fields, "clock_set")
+            : 0;
+    fields.remove("numbers_clock_set");
+    return Optional.of(NumbersId.parse(id.isString() ? id.asString() : "").afterClockSet(setByMs));
   }
 
   static long takeActingMs(ObjectNode fields) {

@@ -95,6 +95,7 @@ public final class RobotClock {
   /** Of a clock that is taken on trust, the real time. */
   private @Nullable LongSupplier presentMs;
 
+  private boolean ofGateway;
   private long offsetMs;
 
   /** How wrong the offset could be when it was last checked. */
@@ -146,6 +147,23 @@ public final class RobotClock {
     return clock;
   }
 
+  /** The clock of a gateway, which all its agents share and keep true with their pongs. */
+  public static RobotClock ofGateway(SteadyClock steady, Tolerance tolerance) {
+    RobotClock clock = new RobotClock(steady, tolerance);
+    clock.ofGateway = true;
+    return clock;
+  }
+
+  /** If so, lines come with stamps in UTC, and this clock only tells when they arrive. */
+  public boolean isOfGateway() {
+    return ofGateway;
+  }
+
+  /** Whether it is the clock of one robot, whose agent has a machine and a disk of its own. */
+  public boolean isRobotsOwn() {
+    return !isTrusted() && !ofGateway;
+  }
+
   public boolean isTrusted() {
     return presentMs != null;
   }
@@ -187,7 +205,7 @@ public final class RobotClock {
   }
 
   public boolean wantsSample() {
-    return !isSure() || steadyMs() >= freshUntilMs;
+    return !isSure() || steadyMs() >= freshUntilMs || (ofGateway && looseByMs() > 0);
   }
 
   public long offsetMs() {

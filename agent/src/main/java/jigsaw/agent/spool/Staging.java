@@ -40,6 +40,10 @@ public final class Staging {
   /** And of so many sources. */
   private static final int MOST_SOURCES_SEEN = 128;
 
+  // The flags that say which parts end a snapshot.
+  private static final int HAS_REPORTED = 1;
+  private static final int HAS_RELAYED = 2;
+
   /** The order is part of the spool's format. Only earlier versions wrote the old ones. */
   enum Change {
     ADD_WAITING,
@@ -67,7 +71,8 @@ public final class Staging {
     ADD_DOUBT,
     REMOVE_DOUBT,
     SET_FIRST_SETTING,
-    SET_REPORTED
+    SET_REPORTED,
+    RELAYED
   }
 
   private final NavigableMap<Long, Deque<Event>> queue = new TreeMap<>();
@@ -90,6 +95,7 @@ public final class Staging {
   private @Nullable KnownRow knownRow;
   private @Nullable ReportedActions reported;
   private long reportedThroughMs;
+  private @Nullable RelayState relayed;
 
   /** Begins a record. Until recovery is over, the records go nowhere. */
   private Supplier<ByteWriter> journal = ByteWriter::new;
@@ -98,6 +104,14 @@ public final class Staging {
 
   public WaitingLines waiting() {
     return waiting;
+  }
+
+  /** Only an agent of a gateway asks for it. */
+  public RelayState relayed() {
+    if (relayed == null) {
+      relayed = new RelayState(() -> begin(Change.RELAYED));
+    }
+    return relayed;
   }
 
   public int queuedEvents() {
@@ -326,7 +340,7 @@ public final class Staging {
 
   /** What a snapshot holds beside {@link #bytes}. It takes no room from events. */
   long seenBytes() {
-    return seen.values().stream().mapToLong(Map::size).sum() * SeenLine.BYTES;
+    return seen.values().stream().mapToLong(Map::size).sum() * SeenLine.BYTES + (relayed == null ? 0 : relayed.bytes());
   }
 
   /** Only for recovery, whose snapshot stores it. */
@@ -402,6 +416,7 @@ public final class Staging {
       case OLD_PUT_UNSEEN -> putUnseen(SourceState.readVersion4(in).underItsName());
       case SET_FIRST_SETTING -> firstSetting = in.signed();
       case SET_REPORTED -> readReported(in);
+      case RELAYED -> relayed().replay(in);
       case SET_OFF -> setLastOff(LastOff.read(in));
       case TAKE_UNCLEAN_STOP -> takeUncleanStop();
       case SET_KNOWN_ROW -> setKnownRow(KnownRow.read(in));
@@ -424,14 +439,15 @@ public final class Staging {
     rest.list(knownRow == null ? List.<KnownRow>of() : List.of(knownRow), KnownRow::write);
     rest.varint(refusedFromMs).list(doubts, OpenDoubt::write);
     rest.list(Stream.ofNullable(firstSetting).toList(), (setting, to) -> to.signed(setting));
-    rest.bool(reported != null);
+    rest.u8((reported == null ? 0 : HAS_REPORTED) | (relayed == null ? 0 : HAS_RELAYED));
     if (reported != null) {
       reported.write(rest.varint(reportedThroughMs));
     }
-    return out ->
+    Consumer<ByteWriter> own = out ->
         out.blob(lines)
             .list(events, (event, to) -> EventCodec.write(event, EventCodec.ORIGIN, to))
             .raw(rest.array(), 0, rest.size());
+    return relayed == null ? own : own.andThen(relayed.snapshot());
   }
 
   void restore(ByteReader in, int version) {
@@ -463,8 +479,12 @@ public final class Staging {
       doubts = in.list(OpenDoubt::read);
       in.list(ByteReader::signed).forEach(setting -> firstSetting = setting);
     }
-    if (version > 5 && in.bool()) {
+    int parts = version > 5 ? in.u8() : 0;
+    if ((parts & HAS_REPORTED) != 0) {
       readReported(in);
+    }
+    if ((parts & HAS_RELAYED) != 0) {
+      relayed().restore(in);
     }
   }
 

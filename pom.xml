@@ -25,6 +25,7 @@
     <module>tools/check</module>
     <module>agent</module>
     <module>robot</module>
+    <module>gateway</module>
     <module>migration</module>
     <module>evidence</module>
     <module>control</module>

@@ -17,6 +17,12 @@ add_agent_options() {
     -XX:MinHeapFreeRatio=10 -XX:MaxHeapFreeRatio=30 -XX:-ShrinkHeapInSteps)
 }
 
+# add_gateway_options: adds to the array `java`. This heap carries 2,000 robots, and an eighth of it
+# holds their events while the cluster is out of reach. A later -Xmx replaces it.
+add_gateway_options() {
+  java+=(-XX:+UseZGC -Xmx700m)
+}
+
 # add_order_options ARGS...: adds to the array `java`. An order for one region is over before the
 # optimizing compiler repays its work.
 add_order_options() {

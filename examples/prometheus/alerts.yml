@@ -31,3 +31,7 @@ groups:
       - alert: JigsawAgentProblems
         expr: max by (cause) (jigsaw_agents_with_problem) > 0
         annotations: {summary: "Agents' input is faulted as {{ $labels.cause }}; jigsaw status names them"}
+      - alert: JigsawGatewayDeaf
+        expr: max by (gateway) (jigsaw_gateway_hears_broker) == 0
+        for: 30s
+        annotations: {summary: "The gateway {{ $labels.gateway }} is silent, or does not hear its broker"}

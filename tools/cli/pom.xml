@@ -68,6 +68,11 @@
     </dependency>
     <dependency>
       <groupId>org.swarmjigsaw</groupId>
+      <artifactId>jigsaw-gateway</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.swarmjigsaw</groupId>
       <artifactId>jigsaw-control</artifactId>
       <version>${project.version}</version>
     </dependency>

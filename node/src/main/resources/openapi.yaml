@@ -515,6 +515,16 @@ paths:
       responses:
         "200": {description: "The mission and the placement, in base64"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/gateway-report:
+    post:
+      summary: A gateway's own state, signed with the key of one of its robots in place of a token
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [agent, report, signature], properties: {agent: {}, report: {}, signature: {}, placement_version: {}}}
+      responses:
+        "200": {description: "The placement in base64, if the gateway's is older"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/openapi:
     get:
       summary: This description

@@ -68,6 +68,7 @@ function view(now, agent) {
       ["Squad", [link({ squad }, squad), `, ${agent.region}`]],
       ["Stood down", stoodDown(agent)],
       ["Link", agent.connected ? (quiet ? "open, but silent" : "connected") : "not connected"],
+      ["Signed by", agent.gateway && `the gateway ${agent.gateway}`],
       ["Last contact", contactMs ? ago(contactMs) : silence],
       [
         "Sealed through",

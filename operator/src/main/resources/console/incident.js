@@ -74,7 +74,8 @@ function summary(now, incident) {
       ["Found", ago(incident.found)],
       ["Latest news", incident.renewed && ago(incident.renewed)],
       ["Region", incident.regions.join(", ")],
-      ["Squad", squad && link({ squad }, squad)],
+      ["Squad", squad && !incident.gateway && link({ squad }, squad)],
+      ["Gateway", incident.gateway],
       ["Agent", kind === "limits" && link({ agent: place }, place)],
       [
         "Place now",

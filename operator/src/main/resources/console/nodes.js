@@ -1,4 +1,4 @@
-// The nodes' health as rows.
+// The nodes' and gateways' health as rows.
 
 import { badge } from "./parts.js";
 import { counted, someOf } from "./words.js";
@@ -12,6 +12,29 @@ export function faultyNodes({ nodes }) {
     (node) =>
       !node.drained && (node.state !== "serving" || node.disk_full || node.shortages?.length),
   );
+}
+
+/** @param {Status} status */
+export function faultyGateways({ gateways = [] }) {
+  return gateways.filter(({ state }) => state !== "up");
+}
+
+/** @param {NonNullable<Status["gateways"]>[number]} gateway @returns {Row} */
+function gatewayRow({ gateway, region, state, robots, robots_heard: heard, broker_problem: why }) {
+  const served = counted(robots, "robot");
+  return {
+    key: `gateway ${gateway} ${region}`,
+    title: [
+      badge(state === "up" ? "clear" : "risk", state.replace("_", " ")),
+      `gateway ${gateway}`,
+    ],
+    text:
+      state === "silent"
+        ? `it does not report, and serves ${served}`
+        : why
+          ? `it does not hear its broker: ${why}`
+          : `it hears its broker, and ${heard} of ${served}`,
+  };
 }
 
 /** @param {boolean} [covered] whether the other nodes hold all that this one did */
@@ -50,6 +73,7 @@ export function nodeRows(status, own) {
           counted(node.agents_connected ?? 0, "agent") + days,
       };
     }),
+    ...(status.gateways ?? []).map(gatewayRow),
     ...(short.length
       ? [
           {

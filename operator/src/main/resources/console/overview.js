@@ -4,7 +4,7 @@ import { listing } from "./address.js";
 import { chaseGroups } from "./agents.js";
 import { ruleNames, ruleNow } from "./header.js";
 import { KINDS } from "./incidents.js";
-import { faultyNodes } from "./nodes.js";
+import { faultyGateways, faultyNodes } from "./nodes.js";
 import { answered, hint, section } from "./parts.js";
 import { unknownPlaces } from "./places.js";
 import { h } from "./preact.js";
@@ -46,6 +46,8 @@ function headline(now) {
   if (status.fresh.blockers.length) return ["unknown", "Evidence is missing", latest];
   const down = faultyNodes(status.fresh).length;
   if (down) return ["risk", `${counted(down, "node")} with a fault`, latest];
+  const deaf = faultyGateways(status.fresh).length;
+  if (deaf) return ["risk", `${counted(deaf, "gateway")} with a fault`, latest];
   if (now.board.dueMs >= now.mission.ends_ms)
     return ["unavailable", "The mission is over", "Its last window is Clear, and nothing is open."];
   return ["clear", "All clear", "Every rule holds, and nothing is open."];
@@ -58,6 +60,7 @@ function attention(now) {
   const unheard = now.placesThatAre("unavailable");
   const late = now.situation.value?.late.map(({ agent }) => agent) ?? [];
   const down = now.health.value ? faultyNodes(now.health.value).map(({ node }) => node) : [];
+  const deaf = now.health.value ? faultyGateways(now.health.value).map((one) => one.gateway) : [];
   /** @type {[count: number, title: string, text: string, href: string][]} */
   const items = Object.entries(KINDS).map(([kind, title]) => {
     const ofKind = open.get(kind) ?? [];
@@ -80,6 +83,7 @@ function attention(now) {
     ],
     [late.length, "Agents late or never heard", someOf(late), listing("roll")],
     [down.length, "Nodes with a fault", someOf(down), listing("nodes")],
+    [deaf.length, "Gateways with a fault", someOf(deaf), listing("nodes")],
   );
   return items
     .filter(([count]) => count)

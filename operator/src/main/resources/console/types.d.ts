@@ -124,6 +124,7 @@ export interface Roll extends Agent {
   connected: boolean;
   last_contact_ms: number | null;
   clock_offset_ms: number | null;
+  gateway?: string;
 }
 export interface AgentNow extends Roll {
   now_ms: number;
@@ -171,6 +172,14 @@ export interface Status {
     region?: string;
   }[];
   mirrors?: { region: string; partner: string | null; lag_ms: number | null }[];
+  gateways?: {
+    gateway: string;
+    region: string;
+    state: "up" | "no_broker" | "silent";
+    robots: number;
+    robots_heard?: number;
+    broker_problem?: string | null;
+  }[];
   blockers: Blocker[];
   blockers_total: number;
   shards: { shard: Shard; available: boolean }[];
@@ -199,6 +208,7 @@ export interface ToDo {
   commands: string[];
 }
 export interface Incident {
+  gateway?: string;
   agents: string[];
   id: string;
   kind: string;

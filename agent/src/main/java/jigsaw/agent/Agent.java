@@ -83,6 +83,7 @@ public final class Agent {
 
   private final int squad;
   private @Nullable RelayedInput relayed;
+  private boolean markerAwaitsLine;
   private boolean refusing;
   private boolean restored;
   private boolean inputEnded;
@@ -107,7 +108,9 @@ public final class Agent {
     Mission mission = group.mission();
     name = mission.agents().get(log.agent()).name();
     briefing =
-        group.robotClock().isRobotsOwn() ? group.clusterCache().briefing(mission, log.agent()) : null;
+        group.robotClock().isRobotsOwn()
+            ? group.clusterCache().briefing(mission, log.agent())
+            : null;
     Optional<Own> kept =
         Optional.ofNullable(briefing)
             .flatMap(KeptBriefing::read)
@@ -239,6 +242,10 @@ public final class Agent {
     if (hasStagedLines() || full) {
       // A robot often cuts its power right after an off.
       stagedAlarm.ringWithin(line.event().type() == EventType.OFF ? 0 : STAGED_SYNC_MS);
+    }
+    if (markerAwaitsLine) {
+      markerAwaitsLine = false;
+      markerAlarm.ringWithin(MARKER_RETRY_MS);
     }
     if (!wasSure) {
       markerAlarm.ringWithin(ASK_TIME_MS);
@@ -560,7 +567,9 @@ public final class Agent {
     Mission mission = group.mission();
     long nowMs = group.clockMs().getAsLong();
     if (log.windowEndedBy(nowMs)) {
-      markerAlarm.ringWithin(MARKER_RETRY_MS);
+      // A gateway may have thousands of robots that are behind, so each looks only after a line.
+      markerAwaitsLine = group.robotClock().isOfGateway();
+      markerAlarm.ringWithin(markerAwaitsLine ? CLOCK_CHECK_MS : MARKER_RETRY_MS);
     } else if (log.nextWindow() <= log.lastWindow()) {
       long spreadMs = Timings.markerSpreadMs(mission.agents().size(), mission.windowMs());
       long delayMs = Timings.MARKER_LEAST_DELAY_MS + spreadMs * markerTurn / MARKER_TURNS;

@@ -1,15 +1,15 @@
 package jigsaw.agent;
 
-import jigsaw.agent.spool.SourceState;
-import jigsaw.agent.spool.Staging;
-import jigsaw.agent.link.Alarm;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import jigsaw.agent.clock.RobotClock;
+import jigsaw.agent.link.Alarm;
 import jigsaw.agent.spool.RelayState;
+import jigsaw.agent.spool.SourceState;
+import jigsaw.agent.spool.Staging;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.EventType;
@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether the stamps of a robot's relayed lines can be believed. A line that arrives late
- * has either waited on its way or been stamped by a slow clock. So it is held in the spool until its
- * source sends one that is on time, which shows that the clock is right. All the robot's later lines
- * wait behind it, or their markers would seal a log that lacks it.
+ * has either waited on its way or been stamped by a slow clock. So it is held in the spool until
+ * its source sends one that is on time, which shows that the clock is right. All the robot's later
+ * lines wait behind it, or their markers would seal a log that lacks it.
  */
 final class LateLines {
   /** A source that stays as late for this long has a slow clock, and is not catching up. */
@@ -28,7 +28,9 @@ final class LateLines {
   /** Lines that are equally late for this long show an offset, and not one delay. */
   private static final long STEADY_MS = 1000;
 
-  /** After a long delay, a clock must stay right for this long before the held lines are believed. */
+  /**
+   * After a long delay, a clock must stay right for this long before the held lines are believed.
+   */
   private static final long MOST_SETTLING_MS = 1000;
 
   private static final long ADVISE_AFTER_MS = 10_000;
@@ -125,8 +127,7 @@ final class LateLines {
   private boolean offTime;
   private boolean advised;
 
-  LateLines(
-      GroupParts group, Staging staging, Exit exit, Consumer<String> advice) {
+  LateLines(GroupParts group, Staging staging, Exit exit, Consumer<String> advice) {
     this.staging = staging;
     stored = staging.relayed();
     clock = group.robotClock();
@@ -257,8 +258,8 @@ final class LateLines {
   }
 
   /**
-   * While a backlog is delivered, the stamps of a fast clock seem right for a moment. So a line that
-   * is on time speaks for those before it only if no line runs ahead soon after.
+   * While a backlog is delivered, the stamps of a fast clock seem right for a moment. So a line
+   * that is on time speaks for those before it only if no line runs ahead soon after.
    */
   private static void believe(Entry entry) {
     SourceClock source = entry.source;
@@ -303,8 +304,8 @@ final class LateLines {
   }
 
   /**
-   * Whether a slow clock has just been put right. A delay that ends brings a burst of messages whose
-   * stamps go on evenly, while a clock that is set leaves a hole between two stamps.
+   * Whether a slow clock has just been put right. A delay that ends brings a burst of messages
+   * whose stamps go on evenly, while a clock that is set leaves a hole between two stamps.
    */
   private boolean hasLeaptForward(SourceClock source, Entry last, Entry next) {
     return source.wasSteady
@@ -322,8 +323,8 @@ final class LateLines {
       advised = true;
       advice.accept(
           finding
-              + ", so they are in doubt. Set the robot's clock to UTC, or raise the mission's"
-              + " 'clock' tolerance if its messages really take that long");
+              + ", so they are in doubt. Check that the robot's clock is UTC, and that the gateway"
+              + " and the broker keep up. If messages really take that long, raise the 'clock' tolerance");
     }
   }
 }

@@ -36,7 +36,9 @@ public final class RelayedInput {
   /** While messages keep being lost, one blind covers this much of the future. */
   private static final long LOSS_AHEAD_MS = 1000;
 
-  /** Stands for the id of a source that gives none, whose numbers vouch only from its first line. */
+  /**
+   * Stands for the id of a source that gives none, whose numbers vouch only from its first line.
+   */
   private static final NumbersId UNSTATED_ID = new NumbersId(1, NumbersId.UNSTATED);
 
   private final Staging staging;
@@ -208,8 +210,8 @@ public final class RelayedInput {
   }
 
   /**
-   * An event may be a repeat that is too old to be known, or the first of a new count, so it neither
-   * counts nor is dropped. An old sign of life says nothing new, unless it reports less.
+   * An event may be a repeat that is too old to be known, or the first of a new count, so it
+   * neither counts nor is dropped. An old sign of life says nothing new, unless it reports less.
    */
   private void recordBehind(Line line, SourceState source, long arrivedMs) {
     Concerns named = line.concerns();

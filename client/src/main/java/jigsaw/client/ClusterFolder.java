@@ -59,7 +59,7 @@ public final class ClusterFolder extends SettingsFolder {
   static final String PARTNER = "partner.bin";
   private static final String HEARD_NODES = "heard-nodes.bin";
   private static final String KEY_RING = "key-ring.bin";
-  private static final String LATEST_MISSION = "latest-mission.bin";
+  public static final String LATEST_MISSION = "latest-mission.bin";
   private static final String WITHDRAWALS = "withdrawals.bin";
   private static final String GIVEN_REVOCATIONS = "given-revocations.bin";
 

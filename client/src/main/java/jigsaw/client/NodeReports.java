@@ -59,6 +59,7 @@ public final class NodeReports {
     status.set("clock_offsets_ms", takeClocks(nodes));
     markDrained(nodes);
     takeMirrors(nodes).forEach(mirror -> status.withArray("mirrors").add(mirror));
+    takeGateways(nodes).forEach(gateway -> status.withArray("gateways").add(gateway));
     markCovered(nodes);
     status.putArray("nodes").addAll(nodes);
     return status;
@@ -125,6 +126,22 @@ public final class NodeReports {
       }
     }
     return mirrors.values();
+  }
+
+  /** One for each gateway and region, from the node that has heard it last. */
+  private static Collection<JsonNode> takeGateways(List<ObjectNode> nodes) {
+    Map<List<JsonNode>, JsonNode> gateways = new LinkedHashMap<>();
+    for (ObjectNode node : nodes) {
+      for (JsonNode row : node.path("gateways")) {
+        gateways.merge(
+            List.of(row.path("gateway"), row.path("region")),
+            row,
+            BinaryOperator.maxBy(
+                Comparator.comparingLong(one -> one.path("reported_ms").asLong(0))));
+      }
+      node.remove("gateways");
+    }
+    return gateways.values();
   }
 
   /** Transit makes a clock look slow, so the largest offset is the truest. */

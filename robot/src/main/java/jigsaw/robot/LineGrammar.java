@@ -2,49 +2,26 @@ package jigsaw.robot;
 
 import static jigsaw.robot.RobotLineFields.clockSetMs;
 import static jigsaw.robot.RobotLineFields.count;
-import static jigsaw.robot.RobotLineFields.lacking;
 import static jigsaw.robot.RobotLineFields.nameField;
 import static jigsaw.robot.RobotLineFields.parse;
 import static jigsaw.robot.RobotLineFields.sourceName;
 import static jigsaw.robot.RobotLineFields.statedMs;
-import static jigsaw.robot.RobotLineFields.takeActingMs;
 import static jigsaw.robot.RobotLineFields.takeFlag;
-import static jigsaw.robot.RobotLineFields.tellsOfNothing;
 import static jigsaw.robot.RobotLineFields.timeMs;
 
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import jigsaw.agent.Line;
-import jigsaw.agent.NumbersId;
-import jigsaw.agent.Receipt;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
-import jigsaw.core.spec.Mission;
-import jigsaw.core.spec.Roster;
-import jigsaw.files.mission.Names;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Json;
-import jigsaw.files.trace.ConcernsJson;
-import jigsaw.files.trace.TraceLine;
-import jigsaw.files.trace.TraceReader;
-import jigsaw.robot.StreamSources.Speaker;
 import jigsaw.robot.TimedLines.Timed;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -64,7 +41,8 @@ final class LineGrammar {
    *
    * @param eventOf reads an event from its fields, and may add a note to the reply
    */
-  LineGrammar(BiFunction<ObjectNode, ObjectNode, Event> eventOf, Function<JsonNode, Concerns> concernsOf) {
+  LineGrammar(
+      BiFunction<ObjectNode, ObjectNode, Event> eventOf, Function<JsonNode, Concerns> concernsOf) {
     this.eventOf = eventOf;
     this.concernsOf = concernsOf;
   }
@@ -123,10 +101,7 @@ final class LineGrammar {
                 vouchesOnly ? Line.Kind.VOUCH : kind,
                 fields.hasNonNull("t") ? timeMs(fields.get("t")) : 0);
     line = recordsFirst ? line.recordingFirst() : line;
-    return concerns == null
-        ? line
-        : line.concerning(
-            concernsOf.apply(concerns));
+    return concerns == null ? line : line.concerning(concernsOf.apply(concerns));
   }
 
   /** The same recovery, which still takes its number, but is of no action at all. */
@@ -152,11 +127,7 @@ final class LineGrammar {
     }
     JsonNode concerns = fields.get("concerns");
     return Line.recovered(
-        fromMs,
-        untilMs,
-        concerns == null
-            ? Concerns.ALL
-            : concernsOf.apply(concerns));
+        fromMs, untilMs, concerns == null ? Concerns.ALL : concernsOf.apply(concerns));
   }
 
   /**
@@ -213,5 +184,4 @@ final class LineGrammar {
             .reduce(NOTHING, Concerns::and);
     return all.isAll() ? NOTHING : all;
   }
-
 }

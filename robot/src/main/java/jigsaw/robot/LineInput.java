@@ -1,17 +1,13 @@
 package jigsaw.robot;
 
-import static jigsaw.robot.RobotLineFields.takeNumbersId;
-import static jigsaw.robot.RobotLineFields.clockSetMs;
-import static jigsaw.robot.RobotLineFields.count;
 import static jigsaw.robot.RobotLineFields.lacking;
-import static jigsaw.robot.RobotLineFields.nameField;
 import static jigsaw.robot.RobotLineFields.parse;
 import static jigsaw.robot.RobotLineFields.sourceName;
 import static jigsaw.robot.RobotLineFields.statedMs;
 import static jigsaw.robot.RobotLineFields.takeActingMs;
 import static jigsaw.robot.RobotLineFields.takeFlag;
+import static jigsaw.robot.RobotLineFields.takeNumbersId;
 import static jigsaw.robot.RobotLineFields.tellsOfNothing;
-import static jigsaw.robot.RobotLineFields.timeMs;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -21,19 +17,14 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import jigsaw.agent.Line;
-import jigsaw.agent.NumbersId;
 import jigsaw.agent.Receipt;
-import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
-import jigsaw.core.log.EventType;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.files.mission.Names;
@@ -46,7 +37,6 @@ import jigsaw.robot.StreamSources.Speaker;
 import jigsaw.robot.TimedLines.Timed;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -76,7 +66,10 @@ public final class LineInput {
   private final LongSupplier steadyMs;
   private final Function<Line, CompletableFuture<Receipt>> agent;
   private final StreamSources sources = new StreamSources();
-  private final LineGrammar grammar = new LineGrammar(this::event, words -> ConcernsJson.read(words, Names.kindsOf(mission()), mission().ownActions()));
+  private final LineGrammar grammar =
+      new LineGrammar(
+          this::event,
+          words -> ConcernsJson.read(words, Names.kindsOf(mission()), mission().ownActions()));
   private volatile Known known;
 
   /** The last three are a {@link jigsaw.agent.RobotAgent}'s mission, steady clock and submit. */
@@ -206,7 +199,8 @@ public final class LineInput {
       cause = String.valueOf(e.getMessage());
     }
     reply.put("recorded", false).put("error", cause);
-    grammar.limitsIn(timed, onSocket)
+    grammar
+        .limitsIn(timed, onSocket)
         .ifPresent(
             limits -> {
               var _ = agent.apply(sources.speaker(limits.source(), onSocket).stamp(limits));

@@ -11,12 +11,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
 import jigsaw.agent.Line;
 import jigsaw.agent.NumbersId;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.text.Unicode;
 import jigsaw.files.text.Json;
-import jigsaw.files.trace.EventReader;
+import jigsaw.files.trace.SingleEventReader;
 import jigsaw.robot.TimedLines.Timed;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -31,6 +33,12 @@ public final class MessageLines {
   /** Failing is slow, so the rest of a message with this many bad lines is not read. */
   private static final int MOST_BAD_LINES = 16;
 
+  private static final Set<String> NO_EVENTS = Set.of("alive", "end", "recovered");
+
+  /** The fields by which a line speaks of its source. */
+  private static final Pattern OF_SOURCE =
+      Pattern.compile("\"(acting|clock_set|feed|interrupted|numbers_|records_first)");
+
   /**
    * What a message holds.
    *
@@ -39,10 +47,11 @@ public final class MessageLines {
    */
   public record Reading(List<Line> lines, @Nullable String problem, long problemMs) {}
 
+  private final SingleEventReader events;
   private final LineGrammar grammar;
 
   public MessageLines(Mission mission) {
-    EventReader events = new EventReader(mission);
+    events = new SingleEventReader(mission);
     grammar =
         new LineGrammar(
             (fields, _) -> events.event(Json.MAPPER.writeValueAsBytes(fields)), events::concerns);
@@ -56,6 +65,11 @@ public final class MessageLines {
     int badLines = 0;
     for (int start = 0, end; start < message.length && badLines < MOST_BAD_LINES; start = end + 1) {
       end = endOfLine(message, start);
+      Line plain = plainEvent(message, start, end - start);
+      if (plain != null) {
+        lines.add(plain);
+        continue;
+      }
       byte[] text = Arrays.copyOfRange(message, start, end);
       if (isBlank(text)) {
         continue;
@@ -67,10 +81,32 @@ public final class MessageLines {
         badLines++;
         problem = problem == null ? causeOf(e) : problem;
         problemMs = Math.min(problemMs, statedMs(text).orElse(arrivedMs));
-        grammar.limitsIn(timed, true).filter(line -> !line.source().isEmpty()).ifPresent(lines::add);
+        grammar
+            .limitsIn(timed, true)
+            .filter(line -> !line.source().isEmpty())
+            .ifPresent(lines::add);
       }
     }
     return new Reading(lines, problem, problemMs);
+  }
+
+  /** Nearly all lines only tell of an event, and need no tree. Null leaves a line to the rest. */
+  private @Nullable Line plainEvent(byte[] message, int start, int length) {
+    try {
+      SingleEventReader.Numbered read =
+          length > TimedLines.MAX_LINE_BYTES
+              ? null
+              : events.numberedEvent(message, start, length, NO_EVENTS);
+      if (read == null || read.source().isEmpty()) {
+        return null;
+      }
+      String rest = read.event().extra();
+      return !rest.isEmpty() && OF_SOURCE.matcher(rest).find()
+          ? null
+          : Line.of(read.event()).numbered(read.source(), read.number());
+    } catch (JacksonException | IllegalArgumentException _) {
+      return null;
+    }
   }
 
   private Line line(Timed timed, String robot) {

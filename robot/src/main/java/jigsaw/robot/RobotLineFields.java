@@ -1,20 +1,18 @@
 package jigsaw.robot;
 
-import tools.jackson.databind.ObjectReader;
-import jigsaw.agent.NumbersId;
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 import jigsaw.agent.Line;
+import jigsaw.agent.NumbersId;
 import jigsaw.agent.SourceClaims;
 import jigsaw.core.log.Event;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
 import tools.jackson.core.JacksonException;
-import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -29,8 +27,7 @@ final class RobotLineFields {
       throw new IllegalArgumentException(
           "the line is longer than " + TimedLines.MAX_LINE_BYTES + " bytes");
     }
-    if (Json.STRICT.readTree(line)
-        instanceof ObjectNode fields) {
+    if (Json.STRICT.readTree(line) instanceof ObjectNode fields) {
       return fields;
     }
     throw new IllegalArgumentException("expected one JSON object on each line");

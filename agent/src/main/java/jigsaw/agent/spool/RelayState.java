@@ -1,7 +1,5 @@
 package jigsaw.agent.spool;
 
-import java.util.TreeSet;
-import java.util.Set;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
@@ -9,6 +7,8 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteReader;

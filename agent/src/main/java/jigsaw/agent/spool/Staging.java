@@ -340,7 +340,8 @@ public final class Staging {
 
   /** What a snapshot holds beside {@link #bytes}. It takes no room from events. */
   long seenBytes() {
-    return seen.values().stream().mapToLong(Map::size).sum() * SeenLine.BYTES + (relayed == null ? 0 : relayed.bytes());
+    return seen.values().stream().mapToLong(Map::size).sum() * SeenLine.BYTES
+        + (relayed == null ? 0 : relayed.bytes());
   }
 
   /** Only for recovery, whose snapshot stores it. */
@@ -443,10 +444,11 @@ public final class Staging {
     if (reported != null) {
       reported.write(rest.varint(reportedThroughMs));
     }
-    Consumer<ByteWriter> own = out ->
-        out.blob(lines)
-            .list(events, (event, to) -> EventCodec.write(event, EventCodec.ORIGIN, to))
-            .raw(rest.array(), 0, rest.size());
+    Consumer<ByteWriter> own =
+        out ->
+            out.blob(lines)
+                .list(events, (event, to) -> EventCodec.write(event, EventCodec.ORIGIN, to))
+                .raw(rest.array(), 0, rest.size());
     return relayed == null ? own : own.andThen(relayed.snapshot());
   }
 

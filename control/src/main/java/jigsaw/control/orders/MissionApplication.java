@@ -288,8 +288,10 @@ public record MissionApplication(
   }
 
   private static void requireGatewaysInUse(Mission after) {
-    if (!FormatChange.GATEWAYS.isInUse() && after.agents().stream().anyMatch(AgentSpec::hasGateway)) {
-      throw new RefusedChangeException("a roster can name a gateway only after 'jigsaw cluster finalize'");
+    if (!FormatChange.GATEWAYS.isInUse()
+        && after.agents().stream().anyMatch(AgentSpec::hasGateway)) {
+      throw new RefusedChangeException(
+          "a roster can name a gateway only after 'jigsaw cluster finalize'");
     }
   }
 

@@ -1,7 +1,7 @@
 package jigsaw.control.orders;
 
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
@@ -87,12 +87,12 @@ public final class MissionChanges {
   }
 
   /** The same for several agents, each with its key. */
-  public static Administration.Change enrolAgain(Map<String, String> keys, @Nullable Fix start, long fromMs) {
+  public static Administration.Change enrolAgain(
+      Map<String, String> keys, @Nullable Fix start, long fromMs) {
     return (current, nowMs) ->
         dated(
                 Plans.liesAhead(current.mission(), fromMs, nowMs) ? SOON : fromMs,
-                (mission, edgeMs) ->
-                    Amendment.enrolAgain(mission, keys, start, edgeMs, fromMs))
+                (mission, edgeMs) -> Amendment.enrolAgain(mission, keys, start, edgeMs, fromMs))
             .applyTo(current, nowMs);
   }
 

@@ -1,14 +1,14 @@
 package jigsaw.core.change;
 
-import java.util.TreeMap;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.Map;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import jigsaw.core.spec.AgentSpec;
@@ -160,12 +160,14 @@ public record Amendment(Mission mission, List<String> changes) {
         throw new IllegalArgumentException(key.getKey() + " is named twice");
       }
       beginLog(draft, earlier, key.getValue(), start, edgeMs);
-      draft.note("+ agent " + key.getKey() + ", with a new log and key" + laterThan(changeMs, edgeMs));
+      draft.note(
+          "+ agent " + key.getKey() + ", with a new log and key" + laterThan(changeMs, edgeMs));
     }
     return draft.finish(changeMs);
   }
 
-  private static void beginLog(MissionDraft draft, int earlier, String key, @Nullable Fix start, long edgeMs) {
+  private static void beginLog(
+      MissionDraft draft, int earlier, String key, @Nullable Fix start, long edgeMs) {
     Mission current = draft.current;
     ServicePeriod service = draft.service(earlier);
     if (!service.lost() || service.leavesMs() > edgeMs) {

@@ -85,7 +85,7 @@ final class FieldMerge {
             ofRangeLimit(row.of(one -> Optional.ofNullable(one.rangeLimit()))),
             row.mergedNames(AgentSpec::tags),
             row.merged(AgentSpec::maxHeightM),
- row.merged(AgentSpec::gateway));
+            row.merged(AgentSpec::gateway));
     return alone.present().withAgents(List.of(merged)).withAreas(area);
   }
 

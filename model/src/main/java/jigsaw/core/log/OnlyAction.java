@@ -42,7 +42,8 @@ public final class OnlyAction {
     String fields = RECORD_OPENING + event.toEvent().extra().substring(OPENING.length());
     Event held =
         LateRecord.heldBy(
-            new Event(event.seq(), event.value(), EventType.OTHER, 0, 0, 0, LateRecord.TYPE, "", fields));
+            new Event(
+                event.seq(), event.value(), EventType.OTHER, 0, 0, 0, LateRecord.TYPE, "", fields));
     return held != null && held.mayBeAction() && !held.hasFix() ? held : null;
   }
 }

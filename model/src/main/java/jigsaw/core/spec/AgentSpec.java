@@ -36,8 +36,35 @@ public record AgentSpec(
   public static final int NO_AREA = -1;
 
   /** A row of a robot that signs for itself. */
-  public AgentSpec(String name, String squad, String region, @Nullable Fix start, double maxSpeedMps, List<String> kinds, double sensorRangeM, long maxEmit, int area, String key, @Nullable RangeLimit rangeLimit, List<String> tags, double maxHeightM) {
-    this(name, squad, region, start, maxSpeedMps, kinds, sensorRangeM, maxEmit, area, key, rangeLimit, tags, maxHeightM, "");
+  public AgentSpec(
+      String name,
+      String squad,
+      String region,
+      @Nullable Fix start,
+      double maxSpeedMps,
+      List<String> kinds,
+      double sensorRangeM,
+      long maxEmit,
+      int area,
+      String key,
+      @Nullable RangeLimit rangeLimit,
+      List<String> tags,
+      double maxHeightM) {
+    this(
+        name,
+        squad,
+        region,
+        start,
+        maxSpeedMps,
+        kinds,
+        sensorRangeM,
+        maxEmit,
+        area,
+        key,
+        rangeLimit,
+        tags,
+        maxHeightM,
+        "");
   }
 
   /** A row with no range, tags or greatest height. */

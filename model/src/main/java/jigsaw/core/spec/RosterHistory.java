@@ -118,7 +118,7 @@ public record RosterHistory(AgentSpec latest, ServicePeriod service) {
         looser(one.rangeLimit(), other.rangeLimit()),
         Stream.concat(one.tags().stream(), other.tags().stream()).distinct().toList(),
         Math.max(one.maxHeightM(), other.maxHeightM()),
- one.gateway());
+        one.gateway());
   }
 
   private static @Nullable RangeLimit looser(@Nullable RangeLimit one, @Nullable RangeLimit other) {

@@ -28,7 +28,11 @@ final class Exposition {
 
   /** The name gets {@code _total} after it. */
   void counter(String name, String help, double total) {
-    Counter.builder().name(PREFIX + name).help(help).register(registry).inc(total);
+    counter(name, help).inc(total);
+  }
+
+  Counter counter(String name, String help, String... labels) {
+    return Counter.builder().name(PREFIX + name).help(help).labelNames(labels).register(registry);
   }
 
   void add(Collector lasting) {

@@ -57,6 +57,7 @@ import jigsaw.node.http.request.SingleSignOn;
 import jigsaw.node.http.request.Tokens;
 import jigsaw.node.http.status.AgentEndpoints;
 import jigsaw.node.http.status.DiskForecast;
+import jigsaw.node.http.status.GatewayBoard;
 import jigsaw.node.http.status.MapEndpoints;
 import jigsaw.node.http.status.MissionStatusEndpoint;
 import jigsaw.node.http.status.NodeEndpoints;
@@ -87,6 +88,9 @@ public final class HttpApi implements AutoCloseable {
   private static final int MAX_MAP_READERS = 32;
   private static final int MAX_RECONSTRUCTIONS = 4;
   private static final Set<String> PROBES = Set.of("/v1/health", "/v1/ready");
+
+  /** These take no operator's token, and check the caller themselves. */
+  private static final Set<String> FOR_ROBOTS = Set.of(JoinEndpoint.PATH, GatewayBoard.PATH);
 
   private final SslContextFactory.Server tls = new SslContextFactory.Server();
   private final VerdictDelays delays = new VerdictDelays();
@@ -127,7 +131,7 @@ public final class HttpApi implements AutoCloseable {
               config.routes.before(
                   "/v1/*",
                   request -> {
-                    if (!request.path().equals(JoinEndpoint.PATH)) {
+                    if (!FOR_ROBOTS.contains(request.path())) {
                       tokens.get().admit(request);
                     }
                   });
@@ -188,13 +192,15 @@ public final class HttpApi implements AutoCloseable {
     ReaderLimit feedReaders = new ReaderLimit(MAX_FEED_READERS, "the feed");
     ReaderLimit queryReaders = new ReaderLimit(MAX_QUERY_READERS, "verdicts and evidence");
     Supplier<Roster> roster = () -> slice.get().get(Roster.class, Roster::new);
+    GatewayBoard gateways = new GatewayBoard(current, roster, services.clusterTimeMs());
+    config.routes.post(GatewayBoard.PATH, request -> Reply.serve(request, gateways::take));
     RecentTierStatus recent = new RecentTierStatus(services.squads());
     Supplier<NodeEndpoints> self =
         new Derived<>(
             current,
             now ->
                 new NodeEndpoints(
-                    node.name(), now.mission(), roster.get(), services, recent, disk));
+                    node.name(), now.mission(), roster.get(), services, recent, disk, gateways));
     AdminEndpoints admin =
         new AdminEndpoints(administration, services.clusterTimeMs(), tokens, gateway);
     Overviews overviews = new Overviews(services, operator.tracker());
@@ -235,7 +241,8 @@ public final class HttpApi implements AutoCloseable {
         (path, endpoint) -> get.accept(path, () -> Parameters.none(endpoint.get()));
     getPlain.accept("/v1/health", () -> self.get()::health);
     MonitoringEndpoints monitoring =
-        new MonitoringEndpoints(node.index(), services, disk, operator.tracker(), status, delays);
+        new MonitoringEndpoints(
+            node.index(), services, disk, operator.tracker(), status, delays, gateways);
     get.accept("/v1/ready", () -> monitoring::ready);
     getPlain.accept("/v1/metrics", () -> monitoring::node);
     get.accept("/v1/metrics/mission", () -> monitoring::mission);

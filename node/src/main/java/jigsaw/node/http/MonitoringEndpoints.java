@@ -1,6 +1,7 @@
 package jigsaw.node.http;
 
 import io.javalin.http.Context;
+import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
 import java.io.IOException;
 import java.util.List;
@@ -21,6 +22,7 @@ import jigsaw.node.http.request.NodeServices;
 import jigsaw.node.http.request.Parameters;
 import jigsaw.node.http.request.Reply;
 import jigsaw.node.http.status.DiskForecast;
+import jigsaw.node.http.status.GatewayBoard;
 import jigsaw.node.http.status.MissionStatusEndpoint;
 import jigsaw.node.http.status.ProcessFigures;
 import jigsaw.operator.incident.Incident;
@@ -41,6 +43,7 @@ final class MonitoringEndpoints {
   private final IncidentTracker tracker;
   private final MissionStatusEndpoint statuses;
   private final VerdictDelays delays;
+  private final GatewayBoard gateways;
 
   MonitoringEndpoints(
       int self,
@@ -48,7 +51,9 @@ final class MonitoringEndpoints {
       DiskForecast disk,
       IncidentTracker tracker,
       MissionStatusEndpoint statuses,
-      VerdictDelays delays) {
+      VerdictDelays delays,
+      GatewayBoard gateways) {
+    this.gateways = gateways;
     this.tracker = tracker;
     this.statuses = statuses;
     this.delays = delays;
@@ -91,6 +96,7 @@ final class MonitoringEndpoints {
         (services.clock().machineMs() - services.clock().nowMs()) / 1000.0);
     addStorage(tier, out);
     addAgents(tier.agents(), out);
+    addGateways(out);
     addGroups(out);
     addShards(known.placement().shardCount(), tracker::hears, out);
     if (tracker.isCurrent()) {
@@ -191,6 +197,45 @@ final class MonitoringEndpoints {
         "squads_short_of_copies",
         "Its squads with fewer than three copies.",
         tier.squads().stream().filter(squad -> squad.copies() < 3).count());
+  }
+
+  private void addGateways(Exposition out) {
+    List<ObjectNode> rows = gateways.rows();
+    if (rows.isEmpty()) {
+      return;
+    }
+    Gauge reports = out.gauge("gateway_up", "1 if the gateway reports to this node.", "gateway");
+    Gauge hears = out.gauge("gateway_hears_broker", "1 if it also hears its broker.", "gateway");
+    Gauge robots =
+        out.gauge(
+            "gateway_robots",
+            "Its robots: served, heard in the last minute, or off time.",
+            "gateway",
+            "state");
+    Counter messages =
+        out.counter(
+            "gateway_messages",
+            "Since it started: all, refused, or for robots that it does not serve.",
+            "gateway",
+            "fate");
+    for (ObjectNode row : rows) {
+      String name = row.path("gateway").asString();
+      String state = row.path("state").asString();
+      reports.labelValues(name).set(state.equals("silent") ? 0 : 1);
+      hears.labelValues(name).set(state.equals("up") ? 1 : 0);
+      robots.labelValues(name, "served").set(row.path("robots").asInt());
+      if (!state.equals("silent")) {
+        robots.labelValues(name, "heard").set(row.path("robots_heard").asInt());
+        robots.labelValues(name, "off_time").set(row.path("robots_off_time").asInt());
+        messages.labelValues(name, "all").inc(Math.max(0, row.path("messages").asLong()));
+        messages
+            .labelValues(name, "refused")
+            .inc(Math.max(0, row.path("refused_messages").asLong()));
+        messages
+            .labelValues(name, "unserved")
+            .inc(Math.max(0, row.path("unserved_messages").asLong()));
+      }
+    }
   }
 
   private void addGroups(Exposition out) {

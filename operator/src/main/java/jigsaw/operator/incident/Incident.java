@@ -350,7 +350,10 @@ public record Incident(
   public String summary() {
     String since = Times.format(fromMs);
     boolean summed = isOfSquad() && SummedZone.isDelegate(place);
-    String squad = summed ? "region " + SummedZone.regionOf(place) : place;
+    String squad =
+        summed
+            ? "region " + SummedZone.regionOf(place)
+            : GatewayParty.gatewayOf(place).map(name -> "the gateway " + name).orElse(place);
     String matter =
         switch (kind) {
           case BREACH -> "Rule %s is broken at %s from %s".formatted(rule, place, since);
@@ -398,6 +401,7 @@ public record Incident(
     ObjectNode json = Json.MAPPER.createObjectNode().put("id", id).put("kind", Json.word(kind));
     if (isOfSquad()) {
       json.put("squad", place);
+      GatewayParty.gatewayOf(place).ifPresent(name -> json.put("gateway", name));
     } else {
       json.put("rule", rule).put("place", place);
     }

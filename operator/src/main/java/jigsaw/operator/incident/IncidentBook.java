@@ -219,7 +219,7 @@ public final class IncidentBook {
         .filter(missing -> Causes.isAwaited(missing.cause()))
         .collect(
             Collectors.toMap(
-                missing -> rowOf(mission, missing.agent(), open).squad(),
+                missing -> GatewayParty.of(rowOf(mission, missing.agent(), open)),
                 Missing::sinceMs,
                 Math::min));
   }
@@ -285,7 +285,7 @@ public final class IncidentBook {
       if (unknown.settled() ? lost : Causes.isAwaited(missing.cause())) {
         bySquad
             .computeIfAbsent(
-                rowOf(mission, missing.agent(), unknown).squad(), _ -> new ArrayList<>())
+                GatewayParty.of(rowOf(mission, missing.agent(), unknown)), _ -> new ArrayList<>())
             .add(missing);
       }
     }

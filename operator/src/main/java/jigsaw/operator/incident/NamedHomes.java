@@ -22,6 +22,7 @@ import jigsaw.files.text.Spelling;
 public final class NamedHomes {
   private final Homes homes;
   private final Map<String, String> ofAgent = new HashMap<>();
+  private final Map<String, String> ofGateway = new HashMap<>();
 
   /** A name may have had several homes, if it was removed and added again. */
   private record Tenure(String rule, String home, Span span) {}
@@ -34,6 +35,13 @@ public final class NamedHomes {
     homes = mission.homes();
     for (int agent = 0; agent < mission.agents().size(); agent++) {
       ofAgent.put(mission.agents().get(agent).name(), mission.homeOfAgent(agent));
+      if (mission.agents().get(agent).hasGateway()) {
+        // A gateway that serves several regions has an incident in each.
+        ofGateway.merge(
+            GatewayParty.of(mission.agents().get(agent)),
+            mission.homeOfAgent(agent),
+            (held, other) -> other.equals(homes.own()) ? other : held);
+      }
       if (!mission.isGuest(agent)) {
         ownRegions.add(mission.agents().get(agent).region());
       }
@@ -82,7 +90,7 @@ public final class NamedHomes {
   /** That of the squad, agent or place that it is about. */
   public String of(Incident incident) {
     if (incident.isOfSquad()) {
-      return homes.homeOfSquad(incident.place());
+      return ofGateway.getOrDefault(incident.place(), homes.homeOfSquad(incident.place()));
     }
     return at(incident.rule(), incident.place(), incident.toMs() - 1);
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -109,6 +110,7 @@ public final class Verifier {
    * @param clearAtMs when nodes saw that its Clears stood, or 0 if it has none
    * @param tooClose whether its logs, though they break no rule there, leave a Clear too close to
    *     call for this release
+   * @param logsByGateway how many of its logs each gateway has signed in place of their robots
    */
   public record Proved(
       Mission mission,
@@ -122,7 +124,8 @@ public final class Verifier {
       int statedStarts,
       int abridged,
       long clearAtMs,
-      boolean tooClose) {
+      boolean tooClose,
+      Map<String, Long> logsByGateway) {
     public String fingerprint() {
       return fingerprints.getFirst();
     }
@@ -214,7 +217,20 @@ public final class Verifier {
         starts.size(),
         abridged.size(),
         standing == null ? 0 : standing.atMs(),
-        clears != null && clears.wasTooClose());
+        clears != null && clears.wasTooClose(),
+        logsByGateway());
+  }
+
+  private Map<String, Long> logsByGateway() {
+    Map<String, Long> logs = new TreeMap<>();
+    for (int agent : agents) {
+      terms.mission().rosterHistory(agent).rows().stream()
+          .map(row -> row.spec().gateway())
+          .filter(gateway -> !gateway.isEmpty())
+          .distinct()
+          .forEach(gateway -> logs.merge(gateway, 1L, Long::sum));
+    }
+    return logs;
   }
 
   /** The whole mission gives the fingerprints of later releases too. */

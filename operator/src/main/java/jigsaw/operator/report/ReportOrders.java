@@ -19,6 +19,7 @@ import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.ServicePeriod;
 import jigsaw.files.mission.Names;
 import jigsaw.operator.report.PlaceTimeline.RuleAndPlace;
 import jigsaw.operator.report.PlaceTimeline.Version;
@@ -65,6 +66,7 @@ public final class ReportOrders {
   /** By identity, since a whole mission takes long to hash. */
   private final IdentityHashMap<Mission, List<Ordered>> agents = new IdentityHashMap<>();
 
+  private final IdentityHashMap<Mission, List<Ordered>> relayed = new IdentityHashMap<>();
   private final IdentityHashMap<Mission, Rulebook> rulebooks = new IdentityHashMap<>();
   private final Map<MissionChange, List<Order>> found = new HashMap<>();
   private final AuditIndex audit;
@@ -82,6 +84,7 @@ public final class ReportOrders {
     this.fromMs = fromMs;
     this.toMs = toMs;
     missions.forEach(mission -> agents.put(mission, orderedIn(mission)));
+    missions.forEach(mission -> relayed.put(mission, relayedIn(mission)));
     timelines.forEach((key, one) -> atPlaces.put(key, MissionChange.at(one, fromMs, toMs)));
     Set<String> homes = new TreeSet<>();
     Stream.concat(
@@ -136,6 +139,39 @@ public final class ReportOrders {
     return agentsOf.entrySet().stream()
         .map(one -> one.getKey().about(one.getValue().size()))
         .toList();
+  }
+
+  /** The names of the gateways that signed, in the period, for an agent that counts at a place. */
+  Set<String> gatewaysAt(Collection<RuleAndPlace> keys) {
+    Set<String> gateways = new TreeSet<>();
+    relayed.forEach(
+        (mission, robots) -> {
+          for (Ordered robot : robots) {
+            String gateway = robot.loosest.gateway();
+            if (!gateways.contains(gateway)
+                && keys.stream().anyMatch(key -> countsAt(key, mission, robot))) {
+              gateways.add(gateway);
+            }
+          }
+        });
+    return gateways;
+  }
+
+  /** One for each row that names a gateway and held in the period. */
+  private List<Ordered> relayedIn(Mission mission) {
+    List<Ordered> robots = new ArrayList<>();
+    for (int agent = 0; agent < mission.agents().size(); agent++) {
+      if (mission.joinsMs(agent) < toMs && mission.service(agent).leavesMs() > fromMs) {
+        long sinceMs = 0;
+        for (ServicePeriod.Row row : mission.rosterHistory(agent).rows()) {
+          if (row.spec().hasGateway() && sinceMs < toMs && row.untilMs() > fromMs) {
+            robots.add(new Ordered(row.spec().name(), row.spec(), List.of()));
+          }
+          sinceMs = row.untilMs();
+        }
+      }
+    }
+    return robots;
   }
 
   @SuppressWarnings("ReferenceEquality") // A version's indexes hold only in its very mission.

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -99,10 +100,16 @@ public final class ReportPage {
             lines.add(lineOf(key, row));
           }
         });
-    addOrders(
+    ReportOrders orders =
         new ReportOrders(
-            shown, timelines, fromMs, toMs, audit, own -> new WithheldNames(known, own, true)),
-        lines);
+            shown, timelines, fromMs, toMs, audit, own -> new WithheldNames(known, own, true));
+    addOrders(orders, lines);
+    Set<String> gateways = orders.gatewaysAt(runs.keySet());
+    if (!gateways.isEmpty()) {
+      lines.add(
+          "<h2 id=\"gateways\">Gateways</h2><p>Some robots that could reach these places did not sign their own logs. Those logs were signed by a gateway, from the messages that it received: %s.</p>"
+              .formatted(escaped(String.join(", ", gateways))));
+    }
     lines.add(
         "<h2 id=\"totals\">Totals</h2><table><tr><th>Verdict<th>Time, added up over rules and places<th>Share of the time within the mission");
     totals.all().forEach(total -> lines.add(cells(total.answer(), total.time(), total.share())));

@@ -50,6 +50,9 @@ public final class ReportRows {
           "terms",
           "orders");
 
+  /** Those that signed for a robot which could reach the place. */
+  private static final String GATEWAYS = "signed_by_gateways";
+
   private static final String LIMITS_TERMS =
       "Broken if the agent went beyond the limits in its row of the roster";
 
@@ -148,6 +151,9 @@ public final class ReportRows {
           Stream.concat(orders.changing(key).stream(), orders.aboutAgentsAt(List.of(key)).stream())
               .sorted(Order.IN_TIME)
               .forEach(order -> addToItsRow(order, rows));
+          for (String gateway : orders.gatewaysAt(List.of(key))) {
+            rows.forEach(row -> row.withArrayProperty(GATEWAYS).add(gateway));
+          }
           all.addAll(rows);
         });
     return all;
@@ -248,14 +254,17 @@ public final class ReportRows {
     return totals;
   }
 
-  public static String csvHeader() {
-    return String.join(",", COLUMNS);
+  /** The last is there only if some row has a gateway. */
+  public static List<String> columnsOf(List<ObjectNode> rows) {
+    return rows.stream().anyMatch(row -> row.has(GATEWAYS))
+        ? Stream.concat(COLUMNS.stream(), Stream.of(GATEWAYS)).toList()
+        : COLUMNS;
   }
 
   /** A cell that a spreadsheet would take for a formula gets a leading apostrophe. */
-  public static String csv(ObjectNode row, Names names) {
+  public static String csv(ObjectNode row, List<String> columns, Names names) {
     List<String> cells =
-        COLUMNS.stream()
+        columns.stream()
             .map(
                 column ->
                     cell(column, row.path(column), names).replaceFirst("^[=+\\-@\t\r]", "'$0"))

@@ -93,6 +93,9 @@ public final class AgentStates {
     json.put("region", row.spec().region()).put("state", Json.word(row.state()));
     row.spec().kinds().forEach(json.putArray("kinds")::add);
     row.spec().tags().forEach(json.putArray("tags")::add);
+    if (row.spec().hasGateway()) {
+      json.put("gateway", row.spec().gateway());
+    }
     List<JsonNode> heard = heard(row.spec());
     json.put("connected", heard.stream().anyMatch(one -> one.path("connected").asBoolean()));
     JsonNode last =

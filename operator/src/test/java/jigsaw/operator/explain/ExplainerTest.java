@@ -40,7 +40,11 @@ class ExplainerTest {
     Verdict broken = ScriptedShift.collected(1, 6, 7);
 
     assertThat(new VerdictText(mission).describe(broken)).contains("by a0 (log 1) #6, a2 #7");
-    assertThat(ReportRows.csv(new VerdictJson(mission).toJson(broken, null), new Names(mission)))
+    assertThat(
+            ReportRows.csv(
+                new VerdictJson(mission).toJson(broken, null),
+                ReportRows.COLUMNS,
+                new Names(mission)))
         .contains("a0/log1:6-6 a2:7-7");
   }
 

@@ -214,7 +214,11 @@ class ReportPageTest {
             new Missing(0, 1, 1, at(0), Missing.Cause.NO_FIX));
     Verdict unknown = Verdict.unknown(window(0), Evidence.LOST, twice, false);
 
-    assertThat(ReportRows.csv(new VerdictJson(mission).toJson(unknown, null), new Names(mission)))
+    assertThat(
+            ReportRows.csv(
+                new VerdictJson(mission).toJson(unknown, null),
+                ReportRows.COLUMNS,
+                new Names(mission)))
         .contains(",secret-agent:1-1,");
   }
 

@@ -21,6 +21,10 @@ public final class RawClock {
   private static final long QUICK_NANOS = 20_000;
   private static final @Nullable MethodHandle CLOCK_GETTIME = link();
 
+  /** A gateway reads this clock for every message, and allocating took longer than reading. */
+  private static final ThreadLocal<MemorySegment> TIMESPEC =
+      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(ValueLayout.JAVA_LONG, 2));
+
   private RawClock() {}
 
   /** From the boot, less any sleep. */
@@ -50,8 +54,8 @@ public final class RawClock {
   }
 
   private static long nanos(int clock) {
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment time = arena.allocate(ValueLayout.JAVA_LONG, 2);
+    try {
+      MemorySegment time = TIMESPEC.get();
       if ((int) Objects.requireNonNull(CLOCK_GETTIME).invokeExact(clock, time) != 0) {
         throw new UnsupportedOperationException("clock_gettime has failed");
       }

@@ -1,6 +1,5 @@
 package jigsaw.summary.doubts;
 
-import jigsaw.core.log.OnlyAction;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -15,6 +14,7 @@ import jigsaw.core.log.EventView;
 import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.Lookalike;
 import jigsaw.core.log.MutableEvent;
+import jigsaw.core.log.OnlyAction;
 import jigsaw.core.log.RecoveredSpan;
 import jigsaw.core.report.Disproof;
 import jigsaw.core.report.Doubt;
@@ -425,7 +425,8 @@ public final class PositionTracker {
       return;
     }
     DoubtTerms weight = rule.summary().weigh(only);
-    Doubt doubt = spreading(rule, Doubt.ANY_PLACE, blind, Missing.Cause.NO_FIX, blind.value(), true, weight);
+    Doubt doubt =
+        spreading(rule, Doubt.ANY_PLACE, blind, Missing.Cause.NO_FIX, blind.value(), true, weight);
     if (doubt != null) {
       doubts.raise(doubt, blind.timeMs());
     }

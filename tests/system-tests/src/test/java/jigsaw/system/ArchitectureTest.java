@@ -54,6 +54,7 @@ class ArchitectureTest {
       check:     core files summary decide
       agent:     core host wire net files summary
       robot:     core host wire net files agent client check
+      gateway:   core host wire net files client agent robot
       migration: core schema
       evidence:  core host wire schema summary migration
       control:   core host wire schema consensus api
@@ -64,7 +65,7 @@ class ArchitectureTest {
       node:      core host wire schema net files consensus api client evidence decide control shard operator regions
       judge:     core
       swarm:     core host wire net files api client agent check control local judge
-      cli:       core host wire net files api client agent robot check control operator node local swarm
+      cli:       core host wire net files api client agent robot gateway check control operator node local swarm
       """
           .lines()
           .map(line -> List.of(line.split("[: ]+", 0)))
@@ -77,7 +78,7 @@ class ArchitectureTest {
   private static final DescribedPredicate<JavaClass> LOGIC =
       resideInAnyPackage(
               packagesOf(
-                  "net files client operator regions.merge regions.reads node robot swarm cli local check migration judge host.sim"))
+                  "net files client operator regions.merge regions.reads node robot gateway swarm cli local check migration judge host.sim"))
           .negate()
           .<JavaClass>forSubtype()
           .and(JavaClass.Predicates.belongToAnyOf(RobotAgent.class).negate());

@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Stream;
 import jigsaw.cli.agent.AgentCommand;
+import jigsaw.cli.agent.GatewayCommand;
 import jigsaw.cli.agent.KeyCommand;
 import jigsaw.cli.agent.RelayCommand;
 import jigsaw.cli.cluster.AccessCommand;
@@ -83,6 +84,7 @@ public final class Main {
           PermitCommand.class,
           AgentCommand.class,
           RelayCommand.class,
+          GatewayCommand.class,
           KeyCommand.class,
           AccessCommand.class,
           AuditCommand.class,

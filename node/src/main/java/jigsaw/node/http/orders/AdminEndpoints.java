@@ -60,6 +60,7 @@ public final class AdminEndpoints {
           "mission-apply",
           "agent-retire",
           "agent-reenrol",
+          "gateway-reenrol",
           "agent-stand-down",
           "agent-resume",
           "key-rotate");

@@ -46,7 +46,7 @@ import tools.jackson.databind.node.ObjectNode;
  * Takes a robot's own public key in exchange for its join token, and gives it what it needs to run.
  */
 public final class JoinEndpoint {
-  /** The one route that takes no operator's token. */
+  /** It takes no operator's token. */
   public static final String PATH = "/v1/join";
 
   private static final long MAX_VALID_S = Duration.ofDays(30).toSeconds();

@@ -2,6 +2,7 @@ package jigsaw.node.http.orders;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +79,7 @@ final class MissionActions {
     actions.put(
         "agent-reenrol",
         AdminActions.of(MissionActions::enrolAgain, "agent", "key", "lat", "lon", "from"));
+    actions.put("gateway-reenrol", AdminActions.of(MissionActions::enrolAllAgain, "keys", "from"));
   }
 
   private static Administration.Change apply(JsonNode body) {
@@ -242,6 +244,16 @@ final class MissionActions {
 
   private static Administration.Change retire(JsonNode body) {
     return dated(body, MissionChanges.retire(JsonFields.text(body, "agent"), from(body)));
+  }
+
+  private static Administration.Change enrolAllAgain(JsonNode body) {
+    JsonNode named = body.path("keys");
+    if (!named.isObject() || named.isEmpty()) {
+      throw new IllegalArgumentException("'keys' must give each agent's name its new public key");
+    }
+    Map<String, String> keys = new HashMap<>();
+    named.propertyNames().forEach(agent -> keys.put(agent, key(named, agent)));
+    return dated(body, MissionChanges.enrolAgain(keys, null, from(body)));
   }
 
   private static Administration.Change enrolAgain(JsonNode body) {

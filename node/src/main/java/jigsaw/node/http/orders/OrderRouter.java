@@ -109,7 +109,10 @@ final class OrderRouter {
       OrderRound round, String name, ObjectNode body, Optional<String> addressed) {
     String fallback = addressed.orElse(calls.links().own());
     List<String> all = calls.links().regionMap().names();
-    if (body.has("agent") || body.has("agents") || name.equals("key-rotate")) {
+    if (body.has("agent")
+        || body.has("agents")
+        || name.equals("key-rotate")
+        || name.equals("gateway-reenrol")) {
       Map<String, ObjectNode> parts = byAgents(body, addressed);
       return WHERE_THEY_ARE_NEWS.contains(name) ? round.whereItIsNews(parts) : round.inAll(parts);
     } else if (body.has(MissionActions.ENDS_PERMIT)) {

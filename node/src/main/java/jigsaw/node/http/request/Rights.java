@@ -83,6 +83,7 @@ public final class Rights {
           "agent-import",
           "agent-lose",
           "agent-reenrol",
+          "gateway-reenrol",
           "agent-resume",
           "agent-retire",
           "agent-stand-down",

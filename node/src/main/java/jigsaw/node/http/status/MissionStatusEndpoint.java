@@ -305,6 +305,11 @@ public final class MissionStatusEndpoint {
         .removeIf(row -> !agents.contains(row.path("agent").asString()));
     copy.withArrayProperty("short_of_copies")
         .removeIf(row -> !squads.contains(row.path("squad").asString()));
+    if (copy.path("gateways") instanceof ArrayNode gateways) {
+      Set<String> theirs = own.stream().map(AgentSpec::gateway).collect(Collectors.toSet());
+      gateways.removeIf(row -> !theirs.contains(row.path("gateway").asString()));
+      gateways.forEach(row -> ((ObjectNode) row).remove("unserved"));
+    }
     if (copy.path("clock_offsets_ms") instanceof ObjectNode clocks) {
       clocks.retain(agents);
     }

@@ -41,6 +41,7 @@ public final class NodeEndpoints {
   private final NodeServices services;
   private final RecentTierStatus recent;
   private final DiskForecast disk;
+  private final GatewayBoard gateways;
 
   public NodeEndpoints(
       String name,
@@ -48,7 +49,9 @@ public final class NodeEndpoints {
       Roster roster,
       NodeServices services,
       RecentTierStatus recent,
-      DiskForecast disk) {
+      DiskForecast disk,
+      GatewayBoard gateways) {
+    this.gateways = gateways;
     this.recent = recent;
     this.disk = disk;
     this.name = name;
@@ -119,6 +122,7 @@ public final class NodeEndpoints {
         problems.add(toJson(problem).put("agent", mission.agents().get(agent.agent()).name()));
       }
     }
+    gateways.rows().forEach(row -> document.withArray("gateways").add(row));
     ObjectNode counters = document.putObject("counters");
     new TreeMap<>(tier.counters()).forEach(counters::put);
     reply.document(document);

@@ -274,7 +274,7 @@ final class RosterReader {
         rangeM < 0 || start == null ? null : new RangeLimit(start.latE7(), start.lonE7(), rangeM),
         tags,
         optional(row, "max_height", size, AgentSpec.ANY_HEIGHT),
- optional(row, "gateway", text -> group(row, "gateway", text), ""));
+        optional(row, "gateway", text -> group(row, "gateway", text), ""));
   }
 
   /** A squad, a region or a gateway, as it was first spelt. */

@@ -78,8 +78,7 @@ public final class YamlSection {
     if (root.orElse(null) instanceof MappingNode mapping) {
       return new YamlSection(file, mapping, findings);
     }
-    throw new InputException(
-        file.toString(), 1, "expected " + expected);
+    throw new InputException(file.toString(), 1, "expected " + expected);
   }
 
   /** The library composes by recursion, and has no limit of its own. */

@@ -107,5 +107,4 @@ final class EventVetting {
       remarks.accept(remark);
     }
   }
-
 }

@@ -4,7 +4,6 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import jigsaw.files.text.Json;
-import jigsaw.files.text.LineSplitter;
 import jigsaw.files.text.Spelling;
 import jigsaw.files.text.Times;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +35,9 @@ final class LineFields {
     AMOUNT,
     UNTIL,
     SEQ,
-    LINK
+    LINK,
+    SOURCE,
+    SOURCE_SEQ
   }
 
   private static final Field[] FIELDS = Field.values();
@@ -89,6 +90,11 @@ final class LineFields {
     used |= 1 << field.ordinal();
     return (present & (1 << field.ordinal())) != 0
         && tokens[field.ordinal()] != JsonToken.VALUE_NULL;
+  }
+
+  /** Whether the field is there, in that form. Asking counts as using it. */
+  boolean is(Field field, JsonToken form) {
+    return has(field) && tokens[field.ordinal()] == form;
   }
 
   /** A string, or the digits of an integer, since names are often numbers. */

@@ -6,25 +6,16 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import jigsaw.core.log.Event;
-import jigsaw.core.log.EventType;
 import jigsaw.core.spec.Mission;
-import jigsaw.core.spec.PlaceSpec;
-import jigsaw.core.spec.RuleSpec;
-import jigsaw.core.text.Unicode;
 import jigsaw.files.mission.Names;
 import jigsaw.files.text.FileProblem;
 import jigsaw.files.text.InputException;
-import jigsaw.files.text.Spelling;
 import jigsaw.files.text.Times;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Streams a trace, plain or gzipped. At the first bad line it reads on to gather further problems,
@@ -54,7 +45,11 @@ public final class TraceReader implements TraceSource {
     }
     lastSeq = new long[mission.agents().size()];
     // Stored events are not vetted, so their reader need not know the places.
-    vetting = new EventVetting(evidence ? mission.withRules(List.of()) : mission, kinds, remark -> notes.accept(here(remark)));
+    vetting =
+        new EventVetting(
+            evidence ? mission.withRules(List.of()) : mission,
+            kinds,
+            remark -> notes.accept(here(remark)));
   }
 
   /** A trace in time order. Its events are numbered as they are read. */

@@ -43,7 +43,8 @@ public final class VerifyingKey {
     return verifies(Statements.marker(mission, agent, marker), marker.signature());
   }
 
-  public boolean signedGatewayReport(String mission, String agent, String report, byte[] signature) {
+  public boolean signedGatewayReport(
+      String mission, String agent, String report, byte[] signature) {
     return verifies(Statements.gatewayReport(mission, agent, report), signature);
   }
 

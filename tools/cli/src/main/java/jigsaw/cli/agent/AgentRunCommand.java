@@ -146,6 +146,11 @@ final class AgentRunCommand implements Callable<Integer> {
         new LocalEnrolment(
                 name, keyFile, via == null ? null : Addresses.unresolved("--via", via, LOOPBACK))
             .from(folder);
+    String gateway = enrolment.mission().agents().getLast().gateway();
+    if (!gateway.isEmpty()) {
+      throw new InputException(
+          name, 0, "the roster gives it to the gateway " + gateway + ", which signs for it");
+    }
     Path home = spool != null ? spool : folder.defaultSpool(enrolment.name());
     CompletableFuture<Boolean> healthy = new CompletableFuture<>();
     RobotAgent opened;

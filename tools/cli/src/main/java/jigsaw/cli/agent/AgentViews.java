@@ -61,6 +61,12 @@ final class AgentViews {
                   agent.path("squad").asString(),
                   agent.path("region").asString(),
                   state(agent)));
+      if (agent.has("gateway")) {
+        lines.add(
+            "signed by       the gateway "
+                + agent.path("gateway").asString()
+                + ", whose contact and clock follow");
+      }
       lines.add("last contact    " + contact(agent, nowMs));
       if (agent.has("stood_down_ms")) {
         lines.add(

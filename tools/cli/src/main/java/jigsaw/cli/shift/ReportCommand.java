@@ -86,12 +86,13 @@ public final class ReportCommand implements Callable<Integer> {
       whole &= report.read(rule, place);
     }
     List<ObjectNode> rows = report.rows();
+    List<String> columns = ReportRows.columnsOf(rows);
     try (Output out = new Output()) {
       if (!json) {
-        out.data(ReportRows.csvHeader());
+        out.data(String.join(",", columns));
       }
       Names names = Names.withStrangers(mission);
-      rows.forEach(row -> out.data(json ? row.toString() : ReportRows.csv(row, names)));
+      rows.forEach(row -> out.data(json ? row.toString() : ReportRows.csv(row, columns, names)));
     }
     System.err.println("Totals, added up over rules and places:");
     for (TimeTotals.Total total : ReportRows.totalsOf(rows).all()) {

@@ -77,6 +77,9 @@ public final class StatusText {
         one -> one.path("agent").asString() + ": " + problem(one));
     shortSection(
         lines, "Clocks that are off by a second or more", badClocks(status), JsonNode::asString);
+    if (status.has("gateways")) {
+      section(lines, "Gateways", status.path("gateways"), GatewayText::of);
+    }
     section(lines, "Nodes", status.path("nodes"), StatusText::node);
     section(lines, "Shards", status.path("shards"), StatusText::shard);
     if (status.has("mirrors")) {

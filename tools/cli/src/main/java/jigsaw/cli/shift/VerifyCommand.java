@@ -183,6 +183,13 @@ public final class VerifyCommand implements Callable<Integer> {
                   proved.agents(),
                   proved.mission().name(),
                   proved.mission().version()));
+      proved
+          .logsByGateway()
+          .forEach(
+              (gateway, logs) ->
+                  out.text(
+                      "%,d of those logs are signed by the gateway %s, from the messages that it received, and not by the robots."
+                          .formatted(logs, gateway)));
       proved.orders().forEach(order -> out.text("It rests on an operator's order: " + order + "."));
       if (proved.clearAtMs() > 0) {
         out.text(

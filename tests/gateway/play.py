@@ -29,20 +29,31 @@ MOST_LOGS_READ = 24
 
 
 class Feed:
-    """Everything that an operator has been shown, and when."""
+    """Everything that an operator has been shown, and when each Violation came."""
 
     def __init__(self, cluster: Cluster) -> None:
-        self.shown: list[tuple[float, bytes]] = []
         command = [JIGSAW, "watch", "--json", "--rule", "jigsaw", "--cluster", str(cluster.path)]
-        self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+        # Reading every record here would hold up both the robots and the timing.
+        self.whole = Program(command, cluster.folder / "feed.jsonl").start()
+        self.violations: list[tuple[float, bytes]] = []
+        self.process = subprocess.Popen(
+            [*command, "--answer", "violation"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL
+        )
         threading.Thread(target=self.read, daemon=True).start()
 
     def read(self) -> None:
         for line in self.process.stdout or ():
-            self.shown.append((time.time() * 1000, line))
+            self.violations.append((time.time() * 1000, line))
 
-    def records(self) -> Shown:
-        return [(at_ms, json.loads(line)) for at_ms, line in self.shown]
+    def stop(self) -> None:
+        self.process.kill()
+        self.whole.stop()
+
+    def records(self) -> list[Json]:
+        return [json.loads(line) for line in self.whole.said().splitlines() if line[:1] == "{"]
+
+    def timed_violations(self) -> Shown:
+        return [(at_ms, json.loads(line)) for at_ms, line in self.violations]
 
 
 def windows_of(record: Json, starts_ms: int) -> range:
@@ -112,17 +123,19 @@ def final_answers(cluster: Cluster, starts_ms: int) -> Answers:
 
 
 def judge(
-    pairs: list[Pair], final: Answers, shown: Shown, starts_ms: int, windows: int
+    pairs: list[Pair], final: Answers, shown: list[Json], starts_ms: int, windows: int
 ) -> tuple[list[str], Counter[tuple[str, str]]]:
     """Returns what is wrong, and how each kind of pair has fared."""
     wrong = []
     tally: Counter[tuple[str, str]] = Counter()
     ever_clear = {
         (record["place"], window)
-        for _, record in shown
+        for record in shown
         if record["answer"] == "clear"
         for window in windows_of(record, starts_ms)
     }
+    if not ever_clear:
+        wrong.append("the feed showed no Clear")
     for pair in pairs:
         for window in range(windows):
             record = final[pair.site, window]
@@ -136,10 +149,6 @@ def judge(
                 wrong.append(f"FALSE VIOLATION at {where}")
             elif pair.trouble in HARMLESS and answer == "unknown" and not lingers:
                 wrong.append(f"undecided at {where}: {record['missing']}")
-        if pair.trouble in HARMFUL and not any(
-            final[pair.site, window]["answer"] == "unknown" for window in range(windows)
-        ):
-            tally[pair.trouble, "never in doubt"] += 1
     return wrong, tally
 
 
@@ -231,7 +240,7 @@ def main() -> int:
         limits = cluster.records("verdicts", "--rule", "limits")
         wrong += [f"{r['place']} broke its limits" for r in limits if r["answer"] == "violation"]
         print(*(f"{t:14} {answer:15} {n}" for (t, answer), n in sorted(tally.items())), sep="\n")
-        waits = waits_ms(pairs, shown, starts_ms)
+        waits = waits_ms(pairs, feed.timed_violations(), starts_ms)
         if not waits:
             wrong.append("the feed showed no Violation")
         elif not options.faults:
@@ -243,7 +252,7 @@ def main() -> int:
             )
     finally:
         if feed:
-            feed.process.kill()
+            feed.stop()
         gateway.stop()
         broker.stop()
         cluster.down()

@@ -135,7 +135,7 @@ final class LateLines {
     alarm = new Alarm(group.loop(), this::releaseSettled);
     this.exit = exit;
     this.advice = advice;
-    toleranceMs = clock.datedWithinMs();
+    toleranceMs = clock.onTimeWithinMs();
     for (byte[] held : stored.held()) {
       ByteReader in = new ByteReader(held);
       boolean timed = in.bool();

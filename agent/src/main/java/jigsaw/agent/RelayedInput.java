@@ -125,7 +125,7 @@ public final class RelayedInput {
 
   /** Whether a message with that stamp shows that the robot's clock is right. */
   public boolean isOnTime(long stampMs, long arrivedMs) {
-    return Math.abs(arrivedMs - stampMs) <= clock.datedWithinMs();
+    return Math.abs(arrivedMs - stampMs) <= clock.onTimeWithinMs();
   }
 
   /** Notes a whole message of a count of its own, and says whether it has come before. */

@@ -93,9 +93,7 @@ final class ServedRobot {
       allowedBytes -= Math.max(LEAST_BYTES, message.length);
       try {
         return read(content, message, input, arrivedMs);
-      } catch (JacksonException e) {
-        problem = "not valid JSON: " + Json.cause(e);
-      } catch (IllegalArgumentException e) {
+      } catch (VehicleStates.UnreadableException e) {
         problem = String.valueOf(e.getMessage());
       }
     }
@@ -103,7 +101,7 @@ final class ServedRobot {
     return false;
   }
 
-  private boolean read(Content content, byte[] message, RelayedInput input, long arrivedMs) {
+  private boolean read(Content content, byte[] message, RelayedInput input, long arrivedMs) throws VehicleStates.UnreadableException {
     // An empty message only tells the broker to forget a retained one.
     if (message.length == 0) {
       return true;

@@ -204,6 +204,11 @@ public final class RobotClock {
     return Math.max(toleranceMs, Tolerance.DEFAULT.clockMs());
   }
 
+  /** How far a relayed message may arrive from its stamp, and still show a right clock. */
+  public long onTimeWithinMs() {
+    return bounded ? toleranceMs : datedWithinMs();
+  }
+
   public boolean wantsSample() {
     return !isSure() || steadyMs() >= freshUntilMs || (ofGateway && looseByMs() > 0);
   }

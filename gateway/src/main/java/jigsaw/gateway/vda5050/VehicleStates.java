@@ -1,5 +1,7 @@
 package jigsaw.gateway.vda5050;
 
+import tools.jackson.core.JacksonException;
+import jigsaw.files.text.Json;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,13 +34,21 @@ import org.jspecify.annotations.Nullable;
  *   <li>an event for each listed action that has begun.
  * </ol>
  *
- * <p>All that it remembers is stored with those lines, so a restart counts nothing again. Methods
- * throw IllegalArgumentException or JacksonException for a message that cannot be read.
+ * <p>All that it remembers is stored with those lines, so a restart counts nothing again.
  */
 public final class VehicleStates {
   private static final String SOURCE = "vda5050";
   private static final String STATES = "vda5050/state";
   private static final int MEMO_VERSION = 1;
+
+  /** The message is no state that can be understood, and has changed nothing. */
+  public static final class UnreadableException extends Exception {
+    private static final long serialVersionUID = 1;
+
+    UnreadableException(String cause) {
+      super(cause);
+    }
+  }
 
   private final RelayedInput input;
   private final Plant plant;
@@ -71,8 +81,8 @@ public final class VehicleStates {
     }
   }
 
-  public void takeState(byte[] message, long arrivedMs) {
-    State state = State.read(message, plant, remarks);
+  public void takeState(byte[] message, long arrivedMs) throws UnreadableException {
+    State state = parse(() -> State.read(message, plant, remarks));
     Event fix = state.fix();
     if (input.isRepeat(STATES, state.headerId(), message)) {
       return;
@@ -97,13 +107,23 @@ public final class VehicleStates {
     input.take(lines, arrivedMs);
   }
 
-  public void takeVisualization(byte[] message, long arrivedMs) {
-    Event fix = State.readFix(message, plant, remarks).orElse(null);
+  public void takeVisualization(byte[] message, long arrivedMs) throws UnreadableException {
+    Event fix = parse(() -> State.readFix(message, plant, remarks)).orElse(null);
     if (fix != null && before != null && fix.timeMs() > before.timeMs()) {
       if (noteWay(fix)) {
         store();
       }
       var _ = input.takeExtraFix(SOURCE, fix, arrivedMs);
+    }
+  }
+
+  private static <T> T parse(Supplier<T> reading) throws UnreadableException {
+    try {
+      return reading.get();
+    } catch (JacksonException e) {
+      throw new UnreadableException("not valid JSON: " + Json.cause(e));
+    } catch (IllegalArgumentException e) {
+      throw new UnreadableException(String.valueOf(e.getMessage()));
     }
   }
 

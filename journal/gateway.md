@@ -1,0 +1,66 @@
+# The gateway
+
+## The problem
+
+An independent tester (a model) could not roll the product out: docked drones and bought vehicles publish MQTT and run nothing of ours. One agent
+process for each would need 132 MiB, and a home-made bridge into `agent run` gave a false Clear when the broker lost a photo.
+
+## Which of the agent's code it runs
+
+| option | why not, or why |
+|---|---|
+| A bridge that orders and numbers lines itself, and plays them as a trace | It would write the merging of sources, unreported actions and recovery a second time |
+| The whole of a robot's agent, with one clock for each | Its dating assumes that the robot's clock can be read. Its memory of repeats, 1,024 objects for each source, is about 200 MB for 2,000 robots (estimated) |
+| **The agent from `Sources` on, behind a new front** | Chosen. `RelayedInput` only knows repeats, by four bytes each, and judges stamps |
+
+A spool holds a fixed list of logs. Robots that join later get a further spool on the same threads, so that the spool's format did not have to change.
+
+## Late stamps
+
+A late message has either waited or been stamped by a slow clock. Logging it at once could prove a Violation that never happened. A `blind` and a
+later `recovered` would leave the position in doubt for good after every hiccup. So late lines are held in the spool until one is on time.
+
+"Until one is on time" was not enough. Each of these was a way to a false Clear, and has a test in `LinesTest`:
+
+- **A slow clock that is put right** vouches for its own earlier stamps. The first idea was to doubt every hole between two stamps. That also doubts one honestly late
+  message, which looks exactly the same. So a hole counts only after messages have been equally late for a second.
+- **A fast clock inside a backlog** seems right for a moment, as its lateness passes through zero. This showed in the first run's log. Held lines are now believed only
+  if none runs ahead within half their delay, or a second.
+- **A clock that was set back before the gateway's restart** was forgotten. The judge of the first fault run found that false Clear. The finding is now in the spool.
+
+What remains cannot be told from a delay: a clock that is slow for under a second, or only within one backlog and with no position going back.
+
+## VDA 5050
+
+An action happened at some time since the state before. As a plain `blind`, every permitted photo would have kept its site Unknown for the rule's whole lookback. A `blind` can
+now say that it hides `only` one action, and the fold weighs that like an action with no fix. The cost is that a budget must have room for the action twice.
+The oracle does not know that field yet, and takes it as a plain `blind`.
+
+## The client
+
+HiveMQ's client, with manual acknowledgements. With a receive maximum of 16,384, Mosquitto 2.0.11 sent more than that from a backlog. The client hung up, as MQTT says it must, and
+did so again after each reconnection, so the gateway never caught up. It now asks for 65,535, and bounds its intake by not reading.
+
+## Speed
+
+2,000 robots at 20 messages a second and QoS 1, on three cores of a busy machine. Single runs:
+
+| | cores | MiB | from publishing to the operator: median; p99 |
+|---|---|---|---|
+| first version, G1 | 1.84 | 918 | 9.6 s; 16.5 s. It never caught up |
+| with the four changes below | 1.22 | 938 | 18 ms; 127 ms |
+
+They were made together, so their shares are from the first profile of the loop:
+
+- Each line was parsed as a tree, written out and parsed again: 31%. Plain events now take one pass: about 16% of a lighter loop.
+- A robot that is behind looked at its marker every 50 ms: 10%, and only once behind. It now looks after a line.
+- Each reading of the raw clock allocated native memory: 6%.
+- G1 paused for 10 to 28 ms five times a second, and took 0.5 cores. ZGC took 0.03.
+
+Of what is left, the agents' loop takes 0.56 cores and the MQTT client 0.43. The client makes one system call for each acknowledgement, and has no way to join them.
+
+## A link for each agent, or one for all
+
+Only the first was built. In the profile above, everything outside the handling of messages, which includes all 4,000 links, is under a fifth of the loop's samples, or about 0.1 cores.
+That is the most that one shared link could save the gateway, against a second protocol with its own credit, failover and proof of keys. So each agent keeps its links.
+The other cost is two sockets for each robot at the nodes, which is the same as without a gateway.

@@ -6,13 +6,11 @@ import jigsaw.agent.Agent;
 import jigsaw.agent.AgentGroup;
 import jigsaw.agent.RelayedInput;
 import jigsaw.core.spec.Mission;
-import jigsaw.files.text.Json;
 import jigsaw.gateway.settings.Subscription.Content;
 import jigsaw.gateway.vda5050.Plant;
 import jigsaw.gateway.vda5050.VehicleStates;
 import jigsaw.robot.MessageLines;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
 
 /**
  * Gives one robot's messages to its agent. Whatever it does not read becomes that robot's doubt,
@@ -101,7 +99,8 @@ final class ServedRobot {
     return false;
   }
 
-  private boolean read(Content content, byte[] message, RelayedInput input, long arrivedMs) throws VehicleStates.UnreadableException {
+  private boolean read(Content content, byte[] message, RelayedInput input, long arrivedMs)
+      throws VehicleStates.UnreadableException {
     // An empty message only tells the broker to forget a retained one.
     if (message.length == 0) {
       return true;

@@ -80,7 +80,8 @@ class HostileMessagesTest {
       fields.put("headerId", Integer.toString(number));
       fields.put("timestamp", "\"" + Instant.ofEpochMilli(nowMs) + "\"");
       fields.put("version", "\"2.0.0\"");
-      fields.put("agvPosition", "{\"x\":1,\"y\":0,\"mapId\":\"hall\",\"positionInitialized\":true}");
+      fields.put(
+          "agvPosition", "{\"x\":1,\"y\":0,\"mapId\":\"hall\",\"positionInitialized\":true}");
       fields.put("actionStates", "[]");
       return fields;
     }

@@ -1,7 +1,5 @@
 package jigsaw.gateway.vda5050;
 
-import tools.jackson.core.JacksonException;
-import jigsaw.files.text.Json;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,9 +16,11 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.EventCodec;
 import jigsaw.core.log.OnlyAction;
 import jigsaw.core.spec.Mission;
+import jigsaw.files.text.Json;
 import jigsaw.gateway.vda5050.ActionRun.Meaning;
 import jigsaw.gateway.vda5050.State.Status;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 
 /**
  * Follows one vehicle's states. A state is a snapshot, so what happened is read from how it differs

@@ -53,6 +53,11 @@
     </dependency>
     <dependency>
       <groupId>org.swarmjigsaw</groupId>
+      <artifactId>jigsaw-summary</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.swarmjigsaw</groupId>
       <artifactId>jigsaw-agent</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -64,7 +64,7 @@ class ArchitectureTest {
       regions:   core host wire schema files consensus api client evidence decide control shard operator
       node:      core host wire schema net files consensus api client evidence decide control shard operator regions
       judge:     core
-      swarm:     core host wire net files api client agent check control local judge
+      swarm:     core host wire net files api client summary agent check control local judge
       cli:       core host wire net files api client agent robot gateway check control operator node local swarm
       """
           .lines()

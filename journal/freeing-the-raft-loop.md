@@ -33,10 +33,24 @@ Both were run with 4,000 agents and three kills, once each, on a saturated machi
 The CPU differs by less than two runs do; a profile puts the followers' deciding at about 0.06 core. The rebuild alone is over three times the 300 ms allowed, so deciding again stays.
 Neither run met 300 ms on that machine. With deciding again, a second leader's kill took 3,110 ms, just after another node had come back cold. That was not traced.
 
+## One shard or three
+
+3,000 agents on three nodes, one run each, on a saturated machine. The judge passed both.
+
+| | one shard | [three](../experiments/shard-on-each-node/README.md) |
+|---|---|---|
+| CPU of the cluster, cores | 1.87 | 2.02 |
+| live wait of the worst rule, median and p99, ms | 12.9, 88 | 16.4, 118 |
+| bytes into the mission tier, % of the agents' | 5.4 | 6.8 |
+
+The generator's lateness differed by more than the waits did, so only the bytes are firm. A pair at 6,000 agents was void: with three shards the generator fell 8 s behind, and the judge failed the run.
+One shard stays, since its Raft loop uses about a seventh of a core. For that reason, deciding on several threads was not built.
+
 ## A window's edge
 
 - A Violation carries no `missing` until its window is overdue. Before that, the list was nearly every agent in reach, for each place and window.
 - Squads' reach and emitters' regions are looked up in an index of boxes, where each was a scan.
+- A fleet of over 7,500 agents spreads its markers over up to 1 s in place of 0.5, so that about 15 arrive in a millisecond. The gain was not measured on its own.
 - While a fifth of a large fleet is unsealed and markers keep arriving late, Unknowns wait for up to 15 s. The lag is then likely the cluster's own, and naming blockers added to it.
   Naming a late squad once was not built: it changes the feed's format, and an earlier trial saved only a third of the work by it.
 
@@ -59,5 +73,3 @@ The slowest hundredth spent its time in the generator, the spool and the disks' 
 - The split was expected to save CPU as well. It moves the work and saves none: each entry is still decided four times.
 - Letting the keep-alive thread sleep longer saved 0.003 core and broke three tests of busy members. It was taken back.
 - A nearly idle cluster's cost is mostly outside the shard. Raft's heartbeats, the control group and the feed came to about 0.07 core; polling over HTTP to 0.12.
-
-Several shards on three nodes, and one shard that decides on several threads, were not compared.

@@ -20,7 +20,6 @@ import jigsaw.host.Peers;
 import jigsaw.host.WallClock;
 import jigsaw.schema.border.BorderLetter;
 import jigsaw.schema.border.ForwardedLetter;
-import jigsaw.schema.shard.StoredDecision;
 import jigsaw.shard.answer.Fencing;
 import jigsaw.shard.commit.ArchiveReader;
 import jigsaw.shard.commit.ConfigProposer;
@@ -35,7 +34,6 @@ import jigsaw.shard.query.FeedRouter;
 import jigsaw.shard.query.QueryServer;
 import jigsaw.shard.region.BorderMail;
 import jigsaw.shard.region.BorderRouter;
-import jigsaw.shard.state.Decision;
 import jigsaw.shard.state.HandoverData;
 import jigsaw.shard.state.ProgressTokens;
 import jigsaw.shard.state.Protos;
@@ -302,15 +300,7 @@ public final class ShardMember implements StateMachine {
 
   @Override
   public void apply(long index, byte[] entry, Runnable applied) {
-    StoredDecision stored = head.hasDecisions() ? Decision.parse(entry) : null;
-    if (stored != null && stored.hasBatch()) {
-      if (head.follow(stored)) {
-        stateLoop.append(entry);
-      }
-      applied.run();
-    } else {
-      stateLoop.applyBefore(head, entry, queries::afterEntries, applied);
-    }
+    stateLoop.follow(head, entry, queries::afterEntries, applied);
   }
 
   @Override

@@ -12,6 +12,7 @@ import jigsaw.api.feed.FeedBlock;
 import jigsaw.core.bytes.DeferredWriter;
 import jigsaw.host.Loop;
 import jigsaw.host.Slices;
+import jigsaw.schema.shard.StoredDecision;
 
 /**
  * The thread that owns a member's {@link ShardState}, so that deciding again, writing the ledger,
@@ -68,10 +69,18 @@ public final class StateLoop implements Executor {
   }
 
   /**
-   * Applies an entry that only the state understands. Then, on the Raft loop, the head follows, and
-   * the two tasks run.
+   * Takes a committed entry, and runs {@code applied} once the head has followed it. An entry that
+   * is not a batch goes to the state first, and then {@code shown} runs too.
    */
-  public void applyBefore(ShardHead head, byte[] entry, Runnable shown, Runnable applied) {
+  public void follow(ShardHead head, byte[] entry, Runnable shown, Runnable applied) {
+    StoredDecision stored = head.hasDecisions() ? Decision.parse(entry) : null;
+    if (stored != null && stored.hasBatch()) {
+      if (head.follow(stored)) {
+        append(entry);
+      }
+      applied.run();
+      return;
+    }
     execute(
         () -> {
           List<FeedBlock> gained = state.apply(entry);

@@ -23,6 +23,9 @@ two runs that the judge failed. The shard's first leader came 0.7 to 4.6 s after
 
 The judge allows for a restart. A received piece can still wait over 5 s, so this stays open.
 
+**Since then** a backlog of a few windows is live work, and is urgent if it holds a piece and the node keeps up. That and [four more changes](../restart.md#live-first-at-the-door) each removed a queue,
+but with 3,000 agents on two cores a node the slowest Violation still came over 6 s after all served again. A longer backlog still waits as described above.
+
 **Test.** `WaitingFramesTest.afterAllNodesRestartUnderFiveSecondsOfLoadAreAheadOfAPieceThatHasArrived` counts the second queue, and is expected to fail. The test after it shows that an urgent piece passes.
 `LiveWaitTest.afterAllNodesRestartASmallFleetsViolationsTakeUnderFiveSeconds` shows that nothing else waits where work takes no time. No test counts the handshakes.
 

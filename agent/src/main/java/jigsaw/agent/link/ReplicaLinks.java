@@ -151,10 +151,10 @@ final class ReplicaLinks implements ReplicaLink.Owner {
         drop(link);
         continue;
       }
-      if (nowMs >= link.detector.pingDueMs(nowMs, heartbeatMs(link))) {
+      if (nowMs >= link.detector.pingDueMs(nowMs, heartbeatMs(link, nowMs))) {
         link.ping();
       }
-      nextMs = Math.min(nextMs, link.detector.pingDueMs(nowMs, heartbeatMs(link)));
+      nextMs = Math.min(nextMs, link.detector.pingDueMs(nowMs, heartbeatMs(link, nowMs)));
       nextMs = Math.min(nextMs, link.detector.nextChangeMs(nowMs));
     }
     long callFromMs = demand.callFromMs(nowMs, usable(), active);
@@ -166,9 +166,11 @@ final class ReplicaLinks implements ReplicaLink.Owner {
   }
 
   /** An agent that is away from home, or may soon leave it, needs fresh word of the others. */
-  private long heartbeatMs(ReplicaLink link) {
+  private long heartbeatMs(ReplicaLink link, long nowMs) {
     boolean settled = active != null && active.equals(home()) && active.health() == Health.GOOD;
-    if (!settled || link.equals(active)) {
+    // A new standby may be a node that has just come back, and is about to fall behind.
+    boolean proven = nowMs - link.goodSinceMs() >= Timings.HOLD_DOWN_MS;
+    if (!settled || !proven || link.equals(active)) {
       return Timings.AGENT_HEARTBEAT_MS;
     }
     // The estimate of the round trip rises in steps, and the choice of links waits for it.

@@ -66,7 +66,10 @@ Two cores a node on a busy machine, in the first minute, one run each. The judge
 | the three state loops together | | 0.14 |
 
 At 6,000 agents, short slices took a lasting Violation's median from 6.8 and 8.5 ms to 5.0 and 8.8, by rule, in a build that had other changes too.
-The slowest hundredth spent its time in the generator, the spool and the disks' syncs.
+A quiet machine did not confirm that. There the worst rule's median was 4.3 ms before the slices and 5.1 after, and its p99 13.5 and 21. The later run had a kill and many other changes, so the cause is open.
+At 15,000 agents that build gave 7.1 and 28 ms; the leader's loop reads reports up to 14 ms late in a window's first 400 ms.
+
+On the busy machine, the slowest hundredth spent its time in the generator, the spool and the disks' syncs.
 
 ## What failed
 

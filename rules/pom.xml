@@ -8,7 +8,7 @@
     <relativePath>../pom.xml</relativePath>
   </parent>
   <artifactId>jigsaw-rules</artifactId>
-  <description>The types of rule: collection, budget, occupancy and separation</description>
+  <description>The types of rule: collection, budget, occupancy, separation and sequence</description>
 
   <dependencies>
     <dependency>

@@ -129,9 +129,9 @@ public final class AllowedActions {
       sinceMs.put(Concerns.EMIT.label(), 0L);
     }
     for (RuleSpec rule : mission.rules()) {
-      if (rule.ownAction().isPresent() && (rule.tags().isEmpty() || row.hasAnyOf(rule.tags()))) {
+      for (String type : rule.ownActionsOf(row).toList()) {
         long fromMs = rule.places().stream().mapToLong(at -> at.span().fromMs()).min().orElse(0);
-        sinceMs.merge(Concerns.action(rule.ownAction().get()).label(), fromMs, Math::min);
+        sinceMs.merge(Concerns.action(type).label(), fromMs, Math::min);
       }
     }
     return sinceMs;

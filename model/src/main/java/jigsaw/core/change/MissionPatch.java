@@ -123,7 +123,8 @@ public record MissionPatch(List<MissionItem> items, Mission values) {
                                 .filter(
                                     tag ->
                                         files.rules().stream()
-                                            .anyMatch(rule -> Unicode.contains(rule.tags(), tag)))
+                                            .anyMatch(
+                                                rule -> Unicode.contains(rule.namedTags(), tag)))
                                 .toList())))
             .map(row -> MissionItem.ofAgent(row.name())),
         files.rules().stream()

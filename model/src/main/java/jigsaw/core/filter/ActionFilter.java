@@ -147,7 +147,8 @@ public final class ActionFilter extends Filter {
     return "acted " + distance + " outside the zone";
   }
 
-  private boolean isCertain(EventView piece) {
+  /** Whether the log shows that an event which it takes is one that the rule means. */
+  public boolean isCertain(EventView piece) {
     Map<String, String> fields = fieldsOf(piece);
     return (type != EventType.OTHER || Unicode.same(action, piece.label()))
         && amountIn(fields) != MISSING

@@ -9,6 +9,7 @@ import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RangeLimit;
+import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.text.Unicode;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +83,7 @@ public enum Exemption {
       case KINDS -> {
         Stream<String> seen =
             kind.isEmpty()
-                ? mission.rules().stream().flatMap(rule -> rule.kinds().stream())
+                ? mission.rules().stream().flatMap(RuleSpec::namedKinds)
                 : Stream.of(kind);
         yield row.withKinds(Stream.concat(row.kinds().stream(), seen).distinct().toList());
       }

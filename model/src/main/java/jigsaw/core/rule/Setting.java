@@ -75,4 +75,7 @@ public sealed interface Setting {
 
   /** Different tags, which may be left out. They are checked with the roster. */
   record Tags(String key) implements Setting {}
+
+  /** A list of steps, each with a type of event and perhaps a kind, tags and fields. */
+  record Steps(String key) implements Setting {}
 }

@@ -310,7 +310,7 @@ public record Mission(
 
   /** The types of event that its rules have made actions of. */
   public Set<String> ownActions() {
-    return rules.stream().flatMap(rule -> rule.ownAction().stream()).collect(Collectors.toSet());
+    return rules.stream().flatMap(RuleSpec::ownActions).collect(Collectors.toSet());
   }
 
   public long firstWindow() {

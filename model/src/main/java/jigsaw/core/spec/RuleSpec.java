@@ -3,8 +3,9 @@ package jigsaw.core.spec;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * A rule as the mission states it.
@@ -52,12 +53,45 @@ public record RuleSpec(
     return settings.names(Settings.KINDS);
   }
 
-  /** The type of event that it makes an action of, unless that is built in. */
-  public Optional<String> ownAction() {
-    return settings.values().get(Settings.OF) instanceof SettingValue.Word(String named)
-            && !named.equals("collect")
-        ? Optional.of(named)
-        : Optional.empty();
+  public List<Step> steps() {
+    return settings.values().get(Settings.STEPS) instanceof SettingValue.Steps(List<Step> steps)
+        ? steps
+        : List.of();
+  }
+
+  /** The types of event that it makes actions of, other than those that are built in. */
+  public Stream<String> ownActions() {
+    return ownActionsIn(_ -> true);
+  }
+
+  /** Those of them that count if this agent does them. */
+  public Stream<String> ownActionsOf(AgentSpec agent) {
+    return tags().isEmpty() || agent.hasAnyOf(tags())
+        ? ownActionsIn(step -> step.isOpenTo(agent))
+        : Stream.empty();
+  }
+
+  private Stream<String> ownActionsIn(Predicate<Step> chosen) {
+    Stream<String> named =
+        settings.values().get(Settings.OF) instanceof SettingValue.Word(String type)
+            ? Stream.of(type)
+            : steps().stream().filter(chosen).map(Step::type);
+    return named.filter(type -> !type.equals("collect") && !type.equals("emit"));
+  }
+
+  /** Every tag that it names, also for a single step. */
+  public List<String> namedTags() {
+    return Stream.concat(tags().stream(), steps().stream().flatMap(step -> step.tags().stream()))
+        .toList();
+  }
+
+  /** Every data kind that it names, also for a single step. */
+  public Stream<String> namedKinds() {
+    return Stream.concat(
+        kinds().stream(),
+        steps().stream()
+            .filter(step -> step.type().equals("collect"))
+            .flatMap(step -> Stream.ofNullable(step.where().get(Step.KIND))));
   }
 
   /** An agent counts only if it has one of these tags, unless there are none. */

@@ -30,6 +30,7 @@ public sealed interface SettingValue {
       case Heights.FORM -> new Heights(HeightBand.read(in));
       case During.FORM -> new During(Hours.read(in));
       case Metres.FORM -> new Metres(in.float64());
+      case Steps.FORM -> new Steps(in.list(Step::read));
       case Word.FORM -> new Word(in.text());
       case Fields.FORM ->
           new Fields(
@@ -161,6 +162,21 @@ public sealed interface SettingValue {
     @Override
     public void write(ByteWriter out) {
       out.u8(FORM).float64(metres);
+    }
+  }
+
+  /** The steps of a sequence, in their order. */
+  record Steps(List<Step> steps) implements SettingValue {
+    private static final int FORM = 8;
+
+    @Override
+    public String inWords() {
+      return steps.stream().map(Step::inWords).collect(Collectors.joining(", then "));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      out.u8(FORM).list(steps, Step::write);
     }
   }
 }

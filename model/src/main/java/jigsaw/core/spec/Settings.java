@@ -35,6 +35,9 @@ public record Settings(Map<String, SettingValue> values) {
   /** The type of event that makes the rule's pieces. */
   public static final String OF = "of";
 
+  /** In place of {@link #OF}, several such types, each for the agents and fields that it names. */
+  public static final String STEPS = "steps";
+
   public static final Settings NONE = new Settings(Map.of());
 
   public Settings {

@@ -11,7 +11,6 @@ import jigsaw.core.filter.EmitFilter;
 import jigsaw.core.filter.Filter;
 import jigsaw.core.filter.PresenceFilter;
 import jigsaw.core.geo.Places;
-import jigsaw.core.log.Event;
 import jigsaw.core.rule.Bound;
 import jigsaw.core.rule.EventPattern;
 import jigsaw.core.rule.Explanation;
@@ -24,7 +23,6 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Settings;
 import jigsaw.core.text.DurationText;
-import jigsaw.core.text.Typos;
 import jigsaw.rules.shared.presence.StayExplanation;
 import jigsaw.rules.shared.presence.StaySummary;
 
@@ -36,9 +34,6 @@ public final class BudgetType implements RuleType {
   private static final Setting.Fields WHERE = new Setting.Fields("where");
   private static final Setting.Word SUM = new Setting.Word("sum", "amount");
 
-  /** What every event has, and so is none of its fields. */
-  private static final Set<String> NO_FIELDS = Set.of("agent", "t", "type", "lat", "lon", "seq");
-
   @Override
   public RuleSyntax syntax() {
     return new RuleSyntax("budget", List.of(Setting.WITHIN, OF, WHERE, SUM), "under", 1, false);
@@ -46,19 +41,17 @@ public final class BudgetType implements RuleType {
 
   @Override
   public Map<String, String> flaws(RuleSpec rule) {
-    String plain = Typos.plain(OF.in(rule));
+
     if (sumsSeconds(rule) && !(OF.in(rule).equals(OF.fallback()) && WHERE.in(rule).isEmpty())) {
       return Map.of(SUM.key(), "seconds are of presence, so the rule can have no 'of' or 'where'");
     }
-    if (Event.NO_ACTIONS.contains(plain)
-        || OF.in(rule).contains(" ")
-        || (rule.ownAction().isPresent() && plain.matches("emit|collect"))) {
+    if (!EventPattern.namesAction(OF.in(rule))) {
       return Map.of(OF.key(), "expected emit, collect, or a one-word type of the robots' own");
     }
-    if (NO_FIELDS.contains(SUM.in(rule))) {
+    if (EventPattern.NO_FIELDS.contains(SUM.in(rule))) {
       return Map.of(SUM.key(), "expected a field of whole numbers, 'events' or 'seconds'");
     }
-    return Collections.disjoint(NO_FIELDS, WHERE.in(rule).keySet())
+    return Collections.disjoint(EventPattern.NO_FIELDS, WHERE.in(rule).keySet())
         ? Map.of()
         : Map.of(
             WHERE.key(),

@@ -119,22 +119,27 @@ final class AgentDoubts {
   /** Only what matters to the rule, so that a word for just that much lifts the doubt. */
   DoubtTerms termsOfBlind(Rule rule, Concerns concerns, long timeMs) {
     Concerns read = rule.filter().reads();
-    Stream<Concerns> words = read.words().stream().map(Concerns::new);
-    if (read.equals(Concerns.COLLECT)) {
-      // Sources vouch for collects kind by kind.
-      boolean hidesAny = concerns.includes(read);
-      List<String> hiddenKinds = hidesAny ? limitsSince(timeMs).kinds() : concerns.kinds();
-      words =
-          hidesAny && rule.spec().scope() == RuleSpec.Scope.FLEET
-              ? words
-              : hiddenKinds.stream().map(Concerns::collect);
-    }
     return new DoubtTerms.Hidden(
-        words
-            .filter(word -> concerns.includes(word) && hides(rule, word, timeMs))
+        read.words().stream()
+            .flatMap(word -> hiddenOf(new Concerns(word), rule, concerns, timeMs))
+            .filter(word -> hides(rule, word, timeMs))
             .reduce(Concerns::and)
             .filter(hidden -> !hidden.isAll())
             .orElse(read));
+  }
+
+  /** What the blind hides of one thing that the rule reads. */
+  private Stream<Concerns> hiddenOf(Concerns read, Rule rule, Concerns blind, long timeMs) {
+    boolean hidesAll = blind.includes(read);
+    if (read.equals(Concerns.COLLECT)
+        && !(hidesAll && rule.spec().scope() == RuleSpec.Scope.FLEET)) {
+      // Sources vouch for collects kind by kind.
+      return (hidesAll ? limitsSince(timeMs).kinds() : blind.kinds())
+          .stream().map(Concerns::collect);
+    }
+    // An agent that has not heard of the rule says "every action" by the two that are built in.
+    boolean hidesOwn = blind.includes(Concerns.BUILT_IN_ACTIONS) && !read.position();
+    return hidesAll || hidesOwn ? Stream.of(read) : Stream.empty();
   }
 
   /** Without a tolerance, nothing is weighed against spare room. */

@@ -17,6 +17,7 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.oracle.Closeness;
 import jigsaw.judge.oracle.Loss;
 import jigsaw.judge.oracle.OracleBlockers;
+import jigsaw.judge.oracle.OracleRule;
 import jigsaw.simulation.ChangedMissionCheck.Cell;
 import jigsaw.simulation.ChangedTruth.Reference;
 
@@ -89,7 +90,7 @@ final class DoubtReasons {
         truth.isWeighed(gap, cell.rule()) && !truth.isOfPresence(cell.rule())
             ? 2000 * mission.tolerance().clockSeconds()
             : mission.tolerance().clockMs();
-    long lookbackMs = rule.withinMs() + slackMs;
+    long lookbackMs = OracleRule.withinMs(rule) + slackMs;
     return (gap.cause() == Missing.Cause.BLIND || gap.cause() == Missing.Cause.NO_FIX)
         && gap.sinceMs() < service.leavesMs()
         && service.standDowns().all().stream()

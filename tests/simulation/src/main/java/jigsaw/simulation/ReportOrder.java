@@ -101,7 +101,7 @@ final class ReportOrder {
       if (sealed.test(logged) && event.timeMs() >= stage.mission().countsFromMs(agent)) {
         for (Rule rule : rulebook.rules()) {
           OracleRule stated = oracle.rule(rule.index());
-          long amount = stated.leastAmount(event);
+          long amount = stated.spec().steps().isEmpty() ? stated.leastAmount(event) : 0;
           for (int zone : amount > 0 ? rule.places().holding(event) : Places.NONE) {
             if (stage.setup().placement().shardOf(rule.index(), zone) == sender.shard
                 && stated.terms().counts(agent, zone, event.timeMs())

@@ -60,6 +60,12 @@ record Setup(
   /** From this seed on, even a short log is refilled by stored blocks. */
   static final long SHIPPING_FROM_SEED = 22_000_000_000L;
 
+  /** From this seed on, the rules about zones and cells are separation rules. */
+  static final long SEPARATION_FROM_SEED = 23_000_000_000L;
+
+  /** From this seed on, they are sequence rules. */
+  static final long SEQUENCE_FROM_SEED = 24_000_000_000L;
+
   /** In these seeds, a mission that changes also has agents stood down, carried and resumed. */
   static final long STANDING_DOWN_FROM_SEED = 7_000_000_000L;
 
@@ -108,6 +114,12 @@ record Setup(
     Mission ranged = RandomMission.ranged(mission, random);
     ranged = seed < NARROWED_FROM_SEED ? ranged : RandomTerms.of(ranged, random);
     ranged = seed < OTHER_FORMS_FROM_SEED ? ranged : RandomTerms.inOtherForms(ranged, random);
+    if (seed >= SEPARATION_FROM_SEED) {
+      ranged =
+          seed < SEQUENCE_FROM_SEED
+              ? RandomTerms.withSeparation(ranged, random)
+              : RandomTerms.withSequences(ranged, random);
+    }
     Trace deeds = RandomLog.trace(ranged, random, random.nextInt(6) > 0, random.nextInt(1, 6));
     return with(ranged, deeds, placement).handingIn(seed).shipping(seed);
   }

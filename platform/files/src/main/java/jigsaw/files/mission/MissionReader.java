@@ -28,6 +28,7 @@ import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.SettingValue;
 import jigsaw.core.spec.Settings;
+import jigsaw.core.spec.Step;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.core.text.Unicode;
 import jigsaw.files.places.HeightsJson;
@@ -296,7 +297,9 @@ final class MissionReader {
           rule.mentions(key)
               ? Optional.of(new SettingValue.Kinds(names(rule, key, "tag", ruleOfTag)))
               : Optional.empty();
-      case Setting.Fields(String key) -> rule.nested(key, MissionReader::fields);
+      case Setting.Steps(String key) ->
+          Optional.of(new SettingValue.Steps(rule.sections(key).stream().map(this::step).toList()));
+      case Setting.Fields(String key) -> rule.<SettingValue>nested(key, MissionReader::fields);
       case Setting.Kinds(String key) ->
           Optional.of(new SettingValue.Kinds(names(rule, key, "kind", ruleOfKind)));
       case Setting.Whole(String key, long least, long fallback) -> {
@@ -304,6 +307,20 @@ final class MissionReader {
         yield number == fallback ? Optional.empty() : Optional.of(new SettingValue.Whole(number));
       }
     };
+  }
+
+  private Step step(YamlSection step) {
+    step.allowOnly(List.of("type", Step.KIND, Settings.AGENTS, "where"), "step key");
+    Map<String, String> where = new HashMap<>();
+    step.nested("where", MissionReader::fields).ifPresent(fields -> where.putAll(fields.values()));
+    if (step.mentions(Step.KIND)
+        && where.put(Step.KIND, step.optional(Step.KIND, MissionReader::word, "")) != null) {
+      step.error(Step.KIND, "kind: 'where' gives it too");
+    }
+    return new Step(
+        step.required("type", Values::name, "emit"),
+        step.mentions(Settings.AGENTS) ? names(step, Settings.AGENTS, "tag", ruleOfTag) : List.of(),
+        where);
   }
 
   /** Reads a list of kinds or tags, and notes which rule first names each. */
@@ -386,7 +403,7 @@ final class MissionReader {
     return !rule.mentions(usual) && rule.mentions(Settings.BETWEEN) ? Settings.BETWEEN : usual;
   }
 
-  private static SettingValue fields(JsonNode json) {
+  private static SettingValue.Fields fields(JsonNode json) {
     if (!json.isObject() || json.isEmpty() || !json.valueStream().allMatch(JsonNode::isString)) {
       throw new IllegalArgumentException(
           "expected fields with one value each, such as {band: 5.8GHz}");

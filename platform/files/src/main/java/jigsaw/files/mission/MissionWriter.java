@@ -19,6 +19,8 @@ import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RangeLimit;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.SettingValue;
+import jigsaw.core.spec.Settings;
+import jigsaw.core.spec.Step;
 import jigsaw.files.places.FeatureTerms;
 import jigsaw.files.places.HeightsJson;
 import jigsaw.files.places.HoursJson;
@@ -104,11 +106,19 @@ final class MissionWriter {
       case SettingValue.Heights(HeightBand band) -> json.set(key, HeightsJson.write(band));
       case SettingValue.During(Hours hours) -> json.set(key, HoursJson.write(hours));
       case SettingValue.Metres metres -> json.put(key, metres.inWords());
+      case SettingValue.Steps(List<Step> steps) ->
+          steps.forEach(step -> writeStep(step, json.withArrayProperty(key).addObject()));
       case SettingValue.Word(String word) -> json.put(key, word);
       case SettingValue.Fields(var values) -> values.forEach(json.putObject(key)::put);
       case SettingValue.Whole(long number) -> json.put(key, number);
       case SettingValue.Kinds(List<String> kinds) -> kinds.forEach(json.putArray(key)::add);
     }
+  }
+
+  private static void writeStep(Step step, ObjectNode json) {
+    json.put("type", step.type());
+    step.tags().forEach(tag -> json.withArrayProperty(Settings.AGENTS).add(tag));
+    step.where().forEach((field, value) -> json.withObjectProperty("where").put(field, value));
   }
 
   private String roster() {

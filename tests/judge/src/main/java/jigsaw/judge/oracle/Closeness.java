@@ -249,8 +249,11 @@ public final class Closeness {
         .flatMap(one -> spans.apply(one).stream())
         .forEach(span -> tally.add(span.fromMs(), span.toMs(), span.key(), span.weight()));
     BitSet found = new BitSet();
+    Sequences sequence = rule.sequence();
     for (WeightedSpans.Span span :
-        rule.broken(tally, place, mission.endOf(oracle.markers().lastWindow()))) {
+        sequence != null
+            ? sequence.ends(tally.spans(), 0)
+            : rule.broken(tally, place, mission.endOf(oracle.markers().lastWindow()))) {
       long first = Math.max(0, mission.windowOf(span.fromMs()) - mission.firstWindow());
       long end =
           Math.min(

@@ -169,7 +169,37 @@ final class Leeways {
         && !rule.terms().counted(agent, place, t - clockMs, t + clockMs + 1).isEmpty();
   }
 
+  /** Its span is the times at which it may have happened. */
+  private void addStep(Event event, Sequences sequence) {
+    int steps = sequence.mayBeTaken(agent, event);
+    if (steps == 0 || !event.hasFix()) {
+      return;
+    }
+    int key = Sequences.keyOf(agent, event.seq());
+    for (int place : placesWithin(tolerance.fixM() + OUTWARD_M, event)) {
+      if (!mayCount(place, event, tolerance.fixM() + OUTWARD_M)) {
+        continue;
+      }
+      addPossible(
+          place,
+          event.timeMs() - clockMs,
+          latestStampMs(event) + clockMs + 1 + 1000 * tolerance.clockSeconds(),
+          key,
+          steps);
+      if (rule.shape(place).holds(event.latE7(), event.lonE7())
+          || isWithin(tolerance.fixM() - INWARD_M, place, event)) {
+        witness(place, event, tolerance.fixM() - INWARD_M)
+            .ifPresent(at -> addSure(place, at.fromMs(), at.toMs(), key, steps));
+      }
+    }
+  }
+
   private void addEmit(Event event) {
+    Sequences sequence = rule.sequence();
+    if (sequence != null) {
+      addStep(event, sequence);
+      return;
+    }
     long amount = rule.mostAmount(event);
     if (amount == 0 || !event.hasFix()) {
       return;

@@ -53,6 +53,10 @@ public record Loss(
 
   /** One for each action that the blind hides. */
   private List<Loss> byConcern(Event blind, OracleRule rule, AgentSpec spec) {
+    Sequences sequence = rule.sequence();
+    if (sequence != null) {
+      return sequence.hiddenBy(blind, spec).stream().map(word -> lacking(word, null)).toList();
+    }
     return switch (rule.type()) {
       case OCCUPANCY -> List.of(this);
       case BUDGET -> List.of(lacking(rule.concern(), null));
@@ -121,6 +125,11 @@ public record Loss(
         before--;
       }
       Event event = Lookalike.asBlind(log.event(seq));
+      if (event.type() == EventType.COLLECT && !Unicode.contains(spec.kinds(), event.label())) {
+        // A limit that the log has disproved excuses from no later doubt.
+        spec =
+            spec.withKinds(Stream.concat(spec.kinds().stream(), Stream.of(event.label())).toList());
+      }
       boolean blind = event.type() == EventType.BLIND;
       long servingPeriodEndMs = OracleServingPeriod.endOf(trace.mission(), agent, event.timeMs());
       if (event.hasFix()) {
@@ -271,6 +280,10 @@ public record Loss(
   }
 
   private static boolean hidesActions(Event event, OracleRule rule, AgentSpec agent) {
+    Sequences sequence = rule.sequence();
+    if (sequence != null) {
+      return !sequence.hiddenBy(event, agent).isEmpty();
+    }
     return rule.type() == OracleRule.Type.BUDGET
         ? names(event, rule.concern()) || (names(event, "emit") && names(event, "collect"))
         : names(event, "collect")

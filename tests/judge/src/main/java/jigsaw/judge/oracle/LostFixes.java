@@ -78,6 +78,9 @@ record LostFixes(
 
   private WeightedSpans.Span surely(Loss loss, long fromMs, long toMs) {
     long latestMs = fromMs + oracle.mission().tolerance().clockMs();
+    if (rule.sequence() != null) {
+      return span(loss, fromMs, latestMs + 1);
+    }
     return switch (rule.type()) {
       case OCCUPANCY -> span(loss, fromMs, toMs);
       case BUDGET ->
@@ -88,6 +91,10 @@ record LostFixes(
 
   private WeightedSpans.Span possibly(Loss loss, long fromMs, long toMs) {
     long clockMs = 1000 * oracle.mission().tolerance().clockSeconds();
+    if (rule.sequence() != null) {
+      return span(
+          loss, fromMs - fromMs % 1000 - clockMs, Math.ceilDiv(toMs, 1000) * 1000 + 2 * clockMs);
+    }
     return rule.type() == OracleRule.Type.OCCUPANCY
         ? span(loss, fromMs, toMs + 1)
         : span(
@@ -98,6 +105,11 @@ record LostFixes(
 
   private WeightedSpans.Span span(Loss loss, long fromMs, long toMs) {
     Event event = Objects.requireNonNull(loss.logged());
+    Sequences sequence = rule.sequence();
+    if (sequence != null) {
+      return new WeightedSpans.Span(
+          fromMs, toMs, Sequences.keyOf(loss.agent(), loss.seq()), sequence.mayMatch(event));
+    }
     return switch (rule.type()) {
       case OCCUPANCY -> new WeightedSpans.Span(fromMs, toMs, loss.agent(), 1);
       case BUDGET ->

@@ -88,7 +88,7 @@ public final class Oracle {
     }
     // A zone's totals move by whole seconds, once the rounding of the clock's error is used up.
     long spareMs = Math.floorMod(-mission().tolerance().clockMs(), 1000);
-    return rule.type() == OracleRule.Type.BUDGET
+    return rule.type() == OracleRule.Type.BUDGET && rule.sequence() == null
         ? 1000 * Math.max(0, Math.ceilDiv(linkDelayMs - spareMs, 1000))
         : linkDelayMs;
   }

@@ -33,6 +33,7 @@ public final class OracleRule {
   private final Map<String, String> where;
   private final Type type;
   private final OracleTerms terms;
+  private final @Nullable Sequences sequence;
   private final List<OracleShape> shapes;
   private final Map<String, Integer> placesByName = new HashMap<>();
   private final STRtree boxes = new STRtree();
@@ -48,10 +49,12 @@ public final class OracleRule {
             : Map.of();
     // A budget of seconds has the pieces of an occupancy rule, and only adds them up differently.
     // So has a separation rule, which measures them in pairs.
+    // A sequence has those of several budgets.
+    sequence = spec.steps().isEmpty() ? null : new Sequences(trace, spec);
     type =
         sum.equals("seconds") || isSeparation()
             ? Type.OCCUPANCY
-            : Type.valueOf(spec.type().toUpperCase(Locale.ROOT));
+            : sequence != null ? Type.BUDGET : Type.valueOf(spec.type().toUpperCase(Locale.ROOT));
     shapes = spec.places().stream().map(place -> new OracleShape(place.shape())).toList();
     for (int place = 0; place < shapes.size(); place++) {
       placesByName.put(Unicode.composed(spec.places().get(place).name()), place);
@@ -70,7 +73,20 @@ public final class OracleRule {
 
   /** How long before an instant a piece can lie and still bear on it. */
   long withinMs() {
-    return isSeparation() ? Pairs.PAIRED_MS : spec.withinMs();
+    return withinMs(spec);
+  }
+
+  public static long withinMs(RuleSpec spec) {
+    return switch (spec.type()) {
+      case "separation" -> Pairs.PAIRED_MS;
+      case "sequence" -> spec.withinMs() + 1000;
+      default -> spec.withinMs();
+    };
+  }
+
+  /** Null unless it is a sequence rule. */
+  @Nullable Sequences sequence() {
+    return sequence;
   }
 
   public Type type() {
@@ -111,13 +127,19 @@ public final class OracleRule {
 
   /** Whether an agent that keeps its limits can add to a budget. */
   boolean canAdd(AgentSpec agent) {
+    if (sequence != null) {
+      return sequence.isOpenTo(agent);
+    }
     return action.equals("collect")
         ? !agent.kinds().isEmpty()
         : agent.maxEmit() > 0 || !(action.equals("emit") && sum.equals("amount"));
   }
 
   boolean asksAboutFields() {
-    return !where.isEmpty() || !action.equals("emit") || !sum.matches("amount|seconds");
+    return sequence != null
+        || !where.isEmpty()
+        || !action.equals("emit")
+        || !sum.matches("amount|seconds");
   }
 
   /** What the event surely adds to a budget. */
@@ -133,14 +155,10 @@ public final class OracleRule {
 
   /** The most that it can add, whatever its missing or doubtful fields would have said. */
   long mostAmount(Event event) {
-    String named =
-        switch (event.type()) {
-          case EMIT -> "emit";
-          case COLLECT -> "collect";
-          case OTHER -> event.label();
-          default -> "";
-        };
-    if (type != Type.BUDGET || !named.equals(action)) {
+    if (sequence != null) {
+      return sequence.mayMatch(event) == 0 ? 0 : 1;
+    }
+    if (type != Type.BUDGET || !typeOf(event).equals(action)) {
       return 0;
     }
     for (Map.Entry<String, String> wanted : where.entrySet()) {
@@ -156,26 +174,38 @@ public final class OracleRule {
     return amount == null || !amount.matches("\\d+") ? ANY_AMOUNT : Long.parseLong(amount);
   }
 
+  static String typeOf(Event event) {
+    return switch (event.type()) {
+      case EMIT -> "emit";
+      case COLLECT -> "collect";
+      case OTHER -> event.label();
+      default -> "";
+    };
+  }
+
   /** Whether the value is the wanted one or one of its words, but for case and spacing. */
-  private static boolean mayBeMeant(String given, String wanted) {
+  static boolean mayBeMeant(String given, String wanted) {
     List<String> meant = new ArrayList<>(List.of(wanted.strip().split("[ ,;|]+")));
     meant.add(wanted.replace(" ", ""));
     return meant.stream().anyMatch(given.replace(" ", "")::equalsIgnoreCase);
   }
 
-  private static @Nullable String field(Event event, String name) {
+  static @Nullable String field(Event event, String name) {
     return event.type() == EventType.COLLECT && name.equals("kind")
         ? event.label()
         : event.fields().get(name);
   }
 
-  /** How long before an instant a stay can end and still bear on it. */
+  /** How long before an instant a stay or a step can end and still bear on it. */
   long stayLookbackMs() {
-    return type == Type.OCCUPANCY ? withinMs() : 0;
+    return type == Type.OCCUPANCY || sequence != null ? withinMs() : 0;
   }
 
   /** The stretches of time, before that one, in which these pieces break the place's rule. */
   List<WeightedSpans.Span> broken(WeightedSpans tally, int place, long beforeMs) {
+    if (sequence != null) {
+      return sequence.ends(tally.spans(), 1);
+    }
     long limit = spec.places().get(place).limit();
     if (sum.equals("seconds")) {
       return tally.lastingInAll(1000 * limit, spec.withinMs(), beforeMs);

@@ -265,6 +265,14 @@ public final class Pieces {
         }
         continue;
       }
+      Sequences sequence = rule.sequence();
+      if (sequence != null) {
+        int steps = sequence.surelyTaken(visit.agent, event);
+        if (steps != 0) {
+          tally.add(t, t + 1, Sequences.keyOf(visit.agent, seq), steps);
+        }
+        continue;
+      }
       switch (rule.type()) {
         case COLLECTION ->
             tally.add(t, t + withinMs + 1, Unicode.indexOf(rule.spec().kinds(), event.label()), 1);

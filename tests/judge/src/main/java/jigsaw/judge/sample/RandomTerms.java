@@ -23,6 +23,7 @@ import jigsaw.core.spec.PlaceTerms;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.SettingValue;
 import jigsaw.core.spec.Settings;
+import jigsaw.core.spec.Step;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 
@@ -94,11 +95,47 @@ public final class RandomTerms {
                         place.terms().withSettings(random.nextInt(4) == 0 ? own : Settings.NONE)));
   }
 
+  /** The same with a sequence rule in place of each rule about cells or zones. */
+  public static Mission withSequences(Mission mission, Random random) {
+    return mission.withRules(
+        mission.rules().stream()
+            .map(
+                rule ->
+                    rule.type().equals("collection")
+                        ? rule
+                        : asSequence(rule, areIn(mission), random))
+            .toList());
+  }
+
+  private static RuleSpec asSequence(RuleSpec rule, boolean tagged, Random random) {
+    List<Step> steps = new ArrayList<>();
+    for (int left = oneOf(random, 2, 2, 3, 4); left > 0; left--) {
+      List<String> tags = tagged && random.nextInt(3) == 0 ? tags(random) : List.of();
+      steps.add(
+          oneOf(
+              random,
+              new Step("emit", tags, Map.of()),
+              new Step("emit", tags, Map.of("band", "high")),
+              new Step("spray", tags, Map.of()),
+              new Step("collect", tags, Map.of()),
+              new Step(
+                  "collect", tags, Map.of(Step.KIND, RandomMission.KINDS.get(random.nextInt(2))))));
+    }
+    Map<String, SettingValue> settings = new HashMap<>(rule.settings().values());
+    settings.keySet().retainAll(List.of(Settings.AGENTS, Settings.HEIGHTS, Settings.DURING));
+    settings.put(Settings.STEPS, new SettingValue.Steps(steps));
+    settings.put(
+        Settings.WITHIN, new SettingValue.Length(1000L * random.nextInt(steps.size() - 1, 9)));
+    return new RuleSpec(
+            rule.name(), "sequence", rule.scope(), rule.places(), new Settings(settings), 0)
+        .withEachPlace(place -> place.withLimit(0));
+  }
+
   /** Whether a rule of it needs logs with sprays and fields. */
   static boolean asksAboutFields(Mission mission) {
     return mission.rules().stream()
         .flatMap(rule -> rule.settings().values().keySet().stream())
-        .anyMatch(key -> key.matches("of|where|sum"));
+        .anyMatch(key -> key.matches("of|where|sum|steps"));
   }
 
   private static RuleSpec inOtherForm(RuleSpec rule, Random random) {

@@ -135,6 +135,24 @@ class BorderPropertyTest {
         .contains("CLEAR COMPLETE", "joint 1", "joint 2", "proxy 1");
   }
 
+  @Test
+  void soIsASequence() {
+    assertThat(
+            EnginePropertyTest.forEachSeed(
+                SEEDS,
+                random -> {
+                  MissionSplit split =
+                      split(
+                          RandomTerms.withSequences(RandomMission.of(random), random),
+                          random,
+                          Integer.MAX_VALUE);
+                  boolean honest = random.nextInt(4) > 0;
+                  return play(
+                      split, random, honest, honest && random.nextInt(3) == 0, trace -> trace);
+                }))
+        .contains("CLEAR COMPLETE", "joint 1", "joint 2");
+  }
+
   private static Stream<String> play(Random random, boolean honest, boolean restores) {
     return play(random, honest, restores, trace -> trace);
   }

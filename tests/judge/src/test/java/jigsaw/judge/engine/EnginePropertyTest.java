@@ -283,6 +283,34 @@ public class EnginePropertyTest {
         .contains("too close 1", "too close 2");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stepsAreInOrderWhateverTheOrderInWhichTheyCome(boolean narrowed) {
+    Set<String> seen =
+        forEachSeed(
+            SEEDS,
+            random -> {
+              Mission plain = random.nextInt(3) > 0 ? tolerant(random) : RandomMission.of(random);
+              Mission mission =
+                  RandomTerms.withSequences(
+                      narrowed ? RandomTerms.of(plain, random) : plain, random);
+              return switch (random.nextInt(5)) {
+                case 0 -> checkAndJudge(mission, random);
+                case 1 ->
+                    playAndJudge(
+                        HandIns.of(RandomLog.trace(mission, random, true), random, false), random);
+                case 2 ->
+                    playAndJudge(
+                        LateLogs.of(RandomLog.trace(mission, random, true), random), random);
+                default -> playAndJudge(mission, random, random.nextBoolean());
+              };
+            });
+
+    assertThat(seen)
+        .contains("CLEAR LOST", "CLEAR COMPLETE", "VIOLATION COMPLETE", "UNKNOWN INCOMPLETE")
+        .contains("too close 1", "too close 2");
+  }
+
   private static Mission tolerant(Random random) {
     return RandomMission.of(random).withTolerance(RandomMission.tolerance(random));
   }

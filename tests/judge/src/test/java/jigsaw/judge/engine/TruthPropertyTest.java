@@ -130,6 +130,15 @@ class TruthPropertyTest {
         .contains("1 TOO_CLOSE", "2 TOO_CLOSE");
   }
 
+  @Test
+  void norDoesOneThatTookAStep() {
+    assertThat(
+            EnginePropertyTest.forEachSeed(
+                EnginePropertyTest.SEEDS / 15,
+                random -> longJam(random, mission -> RandomTerms.withSequences(mission, random))))
+        .contains("1 TOO_CLOSE");
+  }
+
   /** In the first, a late record adds to a close call. The second has windows of one second. */
   @ParameterizedTest
   @ValueSource(ints = {21, 27})

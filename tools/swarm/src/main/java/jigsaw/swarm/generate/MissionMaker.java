@@ -148,7 +148,7 @@ final class MissionMaker {
     return square(area, 0, 0, WorkArea.SIDE_M);
   }
 
-  private static Geometry square(WorkArea area, double west, double south, double side) {
+  static Geometry square(WorkArea area, double west, double south, double side) {
     return polygon(area, west, south, new double[][] {{0, 0}, {side, 0}, {side, side}, {0, side}});
   }
 

@@ -83,6 +83,10 @@ final class Planter {
       spread(FURTHER, 2 * attackCount(FURTHER), fromMs, toMs, Planted.Cover.OPEN)
           .forEach(wish -> plant(wish, SeparationTasks::draft));
     }
+    if (workload.preset() == Preset.SEQUENCE) {
+      spread(FURTHER, attackCount(COLLECTION), fromMs, toMs, Planted.Cover.OPEN)
+          .forEach(wish -> plant(wish, SequenceTasks::draft));
+    }
     wishes.sort(Comparator.comparingLong(Wish::atMs));
     wishes.forEach(this::plant);
     return planted;

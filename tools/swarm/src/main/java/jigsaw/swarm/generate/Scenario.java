@@ -69,6 +69,7 @@ public final class Scenario {
         switch (workload.preset()) {
           case RULES -> new RuleForms(plain, members, all).add();
           case SEPARATION -> SeparationTasks.addRules(plain, fleet);
+          case SEQUENCE -> SequenceTasks.addRule(plain, fleet);
           default -> plain;
         };
     planted = all.stream().sorted(Comparator.comparingLong(Planted::atMs)).toList();

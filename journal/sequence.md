@@ -1,0 +1,23 @@
+# Sequences: a mark for each step and second
+
+A collection needs only the first and last sighting of each kind in a lookback. A sequence needs more, since a step in the middle must lie between
+its neighbours. But the rule goes by whole seconds, so it is enough to know in which seconds each step was taken.
+
+| option | why not |
+|---|---|
+| first and last sighting of each step | a trial before the design missed 104 of 2,364 broken windows |
+| bare marks, and an event request for the proof | a round trip before each Violation, to save a few bytes in each mark |
+| **marks that name their events** | chosen. The last mark to arrive proves the Violation at once, and a squad keeps no state |
+
+A mark keeps the earliest four and the latest four events of its second. One would do for a Violation. The others are for the Clear: a clock can move an
+early event into the second before, and a late one into the next, and no event may take two steps. With one event in a mark, a rule of two like steps
+would be too close to call at every single event, or would miss a pair that shares a second.
+
+The shard goes back from each last step, and takes the latest earlier second of each step before it. That leaves most room, so it needs no search. For a close call
+it tries the latest four events at each step, since the better ones may be in use already.
+
+To the rest of the system a sequence looks like a budget whose lookback is a second longer. Its pieces are actions, which count where their agent is.
+
+A blind's doubt is lifted word by word, as sources vouch for their actions. Until now a rule read one type of action. With two, a blind that said "every
+action" by the built-in names would have kept only its word for `emit`, and a source that vouched for emissions would have lifted the doubt about uploads too.
+`AgentDoubts` now works out each word on its own.

@@ -1,0 +1,154 @@
+package jigsaw.rules.sequence;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import jigsaw.core.filter.ActionFilter;
+import jigsaw.core.filter.Filter;
+import jigsaw.core.geo.Places;
+import jigsaw.core.log.Concerns;
+import jigsaw.core.log.EventView;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Step;
+
+/**
+ * An event that can take any of the steps is a piece, for the places that hold it. A set of steps
+ * has a bit for each, the first step's lowest.
+ */
+final class StepFilter extends Filter {
+  private final List<Step> steps;
+  private final List<ActionFilter> actions;
+  private final boolean everyAgent;
+  private final Set<String> fields;
+
+  StepFilter(Mission mission, RuleSpec rule, Places places) {
+    super(mission, places);
+    steps = rule.steps();
+    everyAgent = rule.scope() == RuleSpec.Scope.FLEET;
+    actions =
+        steps.stream()
+            .map(
+                step ->
+                    new ActionFilter(
+                        mission,
+                        places,
+                        rule.scope(),
+                        step.type(),
+                        step.where(),
+                        ActionFilter.EVENTS))
+            .toList();
+    fields = actions.stream().flatMap(one -> one.fields().stream()).collect(Collectors.toSet());
+  }
+
+  int count() {
+    return steps.size();
+  }
+
+  private int stepsWith(IntPredicate test) {
+    int found = 0;
+    for (int step = 0; step < steps.size(); step++) {
+      found |= test.test(step) ? 1 << step : 0;
+    }
+    return found;
+  }
+
+  /** The steps that the event may take, whoever made it. */
+  int matching(EventView event) {
+    return stepsWith(step -> actions.get(step).takes(event));
+  }
+
+  /** Those of them that are open to its agent. */
+  int possible(int agent, EventView event) {
+    int matching = matching(event);
+    if (matching == 0) {
+      return 0;
+    }
+    AgentSpec row = mission.rosterHistory(agent).at(event.timeMs());
+    return matching & stepsWith(step -> steps.get(step).isOpenTo(row));
+  }
+
+  /** Those among the possible ones that the log shows it to take. */
+  int certain(int possible, EventView event) {
+    return stepsWith(step -> (possible >> step & 1) != 0 && actions.get(step).isCertain(event));
+  }
+
+  /** The steps that an agent can take within these limits. */
+  int openTo(AgentSpec agent) {
+    return stepsWith(step -> isHidden(step, Concerns.ALL, agent));
+  }
+
+  private boolean isHidden(int step, Concerns blind, AgentSpec agent) {
+    ActionFilter action = actions.get(step);
+    if (!steps.get(step).isOpenTo(agent)) {
+      return false;
+    }
+    return (everyAgent || !action.reads().equals(Concerns.COLLECT))
+        ? action.isHiddenBy(blind, agent)
+        : agent.kinds().stream()
+            .anyMatch(
+                kind ->
+                    blind.collectionOf(kind) && action.isHiddenBy(Concerns.collect(kind), agent));
+  }
+
+  @Override
+  public Concerns reads() {
+    return actions.stream().map(Filter::reads).reduce(Concerns::and).orElseThrow();
+  }
+
+  @Override
+  public boolean concerns(AgentSpec agent) {
+    return openTo(agent) != 0;
+  }
+
+  @Override
+  public boolean isHiddenBy(Concerns blind, AgentSpec agent) {
+    return stepsWith(step -> isHidden(step, blind, agent)) != 0;
+  }
+
+  /** A step that is taken again adds nothing. */
+  @Override
+  public long mostInAWindow(AgentSpec agent) {
+    return Integer.bitCount(openTo(agent));
+  }
+
+  @Override
+  public long amountOf(EventView piece) {
+    return 1;
+  }
+
+  @Override
+  public Set<String> fields() {
+    return fields;
+  }
+
+  @Override
+  public boolean takes(EventView event) {
+    return matching(event) != 0;
+  }
+
+  @Override
+  public int[] placesOf(int agent, EventView event) {
+    return certain(possible(agent, event), event) != 0 ? places.holding(event) : Places.NONE;
+  }
+
+  @Override
+  public int[] placesBeside(int agent, EventView event, int[] shown) {
+    if (possible(agent, event) == 0) {
+      return Places.NONE;
+    }
+    int[] beside = super.placesBeside(agent, event, shown);
+    return shown.length > 0
+        ? beside
+        : IntStream.concat(Arrays.stream(places.holding(event)), Arrays.stream(beside)).toArray();
+  }
+
+  @Override
+  public String describeMiss(String distance) {
+    return "acted " + distance + " outside the place";
+  }
+}

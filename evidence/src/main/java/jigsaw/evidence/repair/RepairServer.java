@@ -58,9 +58,10 @@ public final class RepairServer {
   }
 
   private int step(Priority priority, Deque<Answer> queue) {
-    if (queue
-        .getFirst()
-        .readsBlocks(() -> stripe.scheduler().defer(priority, () -> step(priority, queue)))) {
+    // The worker reads the second answer while the loop sends the first.
+    queue.stream().limit(2).forEach(Answer::readBlocks);
+    if (queue.getFirst().isReading) {
+      queue.getFirst().whenRead = () -> stripe.scheduler().defer(priority, () -> step(priority, queue));
       return 0;
     }
     logs.old.begin();
@@ -83,6 +84,8 @@ public final class RepairServer {
     private final List<EncodedBatch> batches = new ArrayList<>();
     private List<ShippedBlock> blocks = List.of();
     private int blockBytes;
+    private boolean isReading;
+    private Runnable whenRead = () -> {};
     private int entries;
     private long bytes;
 
@@ -94,11 +97,12 @@ public final class RepairServer {
       this.blockBytes = (int) Math.min(fetch.blockBytes(), ANSWER_BYTES);
     }
 
-    /** Says whether it has begun to read stored blocks. If it finds any, they are the answer. */
-    boolean readsBlocks(Runnable done) {
+    /** Begins, once, to read stored blocks. If it finds any, they are the answer. */
+    void readBlocks() {
       if (blockBytes == 0) {
-        return false;
+        return;
       }
+      isReading = true;
       SortedMap<Integer, EntryRanges> durable = new TreeMap<>();
       for (PeerMessage.Want want : wants) {
         AgentReplica agent = replicas.sharedWith(peer, want.agent());
@@ -113,10 +117,10 @@ public final class RepairServer {
               blockBytes,
               read -> {
                 blocks = read;
-                done.run();
+                isReading = false;
+                whenRead.run();
               });
       blockBytes = 0;
-      return true;
     }
 
     int step() {

@@ -61,7 +61,8 @@ public final class RepairServer {
     // The worker reads the second answer while the loop sends the first.
     queue.stream().limit(2).forEach(Answer::readBlocks);
     if (queue.getFirst().isReading) {
-      queue.getFirst().whenRead = () -> stripe.scheduler().defer(priority, () -> step(priority, queue));
+      queue.getFirst().whenRead =
+          () -> stripe.scheduler().defer(priority, () -> step(priority, queue));
       return 0;
     }
     logs.old.begin();

@@ -24,6 +24,10 @@ groups:
       - alert: JigsawNodeShortOfResources
         expr: jigsaw_short_of_resources == 1
         annotations: {summary: "{{ $labels.instance }} lacks open files, memory or threads; jigsaw status names the limit to raise"}
+      - alert: JigsawTierBehind
+        expr: jigsaw_tier_behind_seconds >= 1
+        for: 2m
+        annotations: {summary: "The tier {{ $labels.tier }} is behind with the work of {{ $labels.instance }}; jigsaw status says whether it is catching up"}
       - alert: JigsawNodeClockOff
         expr: abs(jigsaw_node_clock_offset_seconds) >= 1
         for: 1m

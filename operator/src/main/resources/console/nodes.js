@@ -45,6 +45,13 @@ function restartWords(covered) {
     : ". Restart no other node yet: it would wait for this one";
 }
 
+/** @param {{tier: string, by_ms: number, caught_up_in_ms?: number}} lag */
+function lagWords({ tier, by_ms: byMs, caught_up_in_ms: leftMs }) {
+  const outlook =
+    leftMs === undefined ? "not catching up yet" : `about ${Math.ceil(leftMs / 1000)} s to go`;
+  return `${tier.replace("-", " ")}: ${Math.ceil(byMs / 1000)} s behind, ${outlook}`;
+}
+
 /** @param {Status} status @param {string} [own] the node that served the page @returns {Row[]} */
 export function nodeRows(status, own) {
   const down = faultyNodes(status);
@@ -70,6 +77,7 @@ export function nodeRows(status, own) {
           (node.reason && node.reason + restartWords(node.others_hold_all)) ||
           node.awaited?.join("; ") ||
           node.shortages?.join("; ") ||
+          node.behind?.map(lagWords).join("; ") ||
           counted(node.agents_connected ?? 0, "agent") + days,
       };
     }),

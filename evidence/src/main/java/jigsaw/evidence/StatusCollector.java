@@ -5,12 +5,17 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import jigsaw.core.log.RangeSet;
 import jigsaw.evidence.context.StoredLogs;
 import jigsaw.evidence.context.StripeContext;
 import jigsaw.evidence.intake.Sessions;
 import jigsaw.evidence.query.AgentStatus;
 import jigsaw.evidence.query.SquadStatus;
+import jigsaw.evidence.query.TierLag;
 import jigsaw.evidence.query.TierStatus;
+import jigsaw.evidence.report.ReportStream;
+import jigsaw.evidence.report.Reports;
 import jigsaw.evidence.state.AgentReplica;
 import jigsaw.evidence.state.Replicas;
 import jigsaw.evidence.state.SquadReplica;
@@ -22,14 +27,51 @@ final class StatusCollector {
   private final StoredLogs logs;
   private final Replicas replicas;
   private final Sessions sessions;
+  private final Reports reports;
   private final Slices slices;
+  private final LagMeter ownLag = new LagMeter(TierLag.SQUADS);
+  private final List<LagMeter> shardLags = new ArrayList<>();
 
-  StatusCollector(StripeContext stripe, StoredLogs logs, Replicas replicas, Sessions sessions) {
+  StatusCollector(
+      StripeContext stripe,
+      StoredLogs logs,
+      Replicas replicas,
+      Sessions sessions,
+      Reports reports) {
+    this.reports = reports;
     this.stripe = stripe;
     this.logs = logs;
     this.replicas = replicas;
     this.sessions = sessions;
     this.slices = new Slices(stripe.loop());
+  }
+
+  void tick() {
+    long nowMs = stripe.nowMs();
+    ownLag.tick(nowMs, sessions.lagMs(), this::owedEvents);
+    for (int shard = 0; shard < reports.streams().size(); shard++) {
+      if (shard == shardLags.size()) {
+        shardLags.add(new LagMeter(TierLag.ofShard(shard)));
+      }
+      ReportStream stream = reports.streams().get(shard);
+      shardLags.get(shard).tick(nowMs, stream.lagMs(), stream::uncommittedItems);
+    }
+  }
+
+  /** An agent sends its live events first, so its backlog is a hole in its log. */
+  private long owedEvents() {
+    long owed = 0;
+    for (SquadReplica squad : replicas.squads()) {
+      for (AgentReplica agent : squad.agents()) {
+        RangeSet held = agent.durable().events();
+        owed += sessions.isConnected(agent) && !held.isEmpty() ? held.max() - held.size() : 0;
+      }
+    }
+    return owed;
+  }
+
+  private List<TierLag> lags() {
+    return Stream.concat(Stream.of(ownLag), shardLags.stream()).map(LagMeter::lag).toList();
   }
 
   void take(Consumer<TierStatus> taken) {
@@ -41,7 +83,7 @@ final class StatusCollector {
           SquadReplica squad = left.poll();
           if (squad == null) {
             taken.accept(
-                new TierStatus(agents, squads, logs.isFull(), stripe.counters().snapshot()));
+                new TierStatus(agents, squads, logs.isFull(), stripe.counters().snapshot(), lags()));
             return false;
           }
           squads.add(squad.status(stripe.nowMs(), logs.isFit()));

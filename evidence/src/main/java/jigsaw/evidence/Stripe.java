@@ -142,7 +142,7 @@ final class Stripe implements PeerChannels.Listener {
             signatures,
             reconciler::awaitAcknowledged,
             placement);
-    statusCollector = new StatusCollector(context, logs, replicas, sessions);
+    statusCollector = new StatusCollector(context, logs, replicas, sessions, reports);
     bases = new BaseExchange(context, logs, replicas, channels);
     consent = new ExpiryConsent(context, logs.promised, replicas, channels, bases);
     returns =
@@ -337,6 +337,7 @@ final class Stripe implements PeerChannels.Listener {
     folds.tick();
     shipping.tick();
     reports.tick();
+    statusCollector.tick();
     context.scheduler().tick();
     if (reports.streams().stream().anyMatch(ReportStream::awaitsRefold)) {
       RareBranch.OUTBOX_OVERFLOWS.reached();

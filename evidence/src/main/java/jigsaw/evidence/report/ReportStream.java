@@ -195,14 +195,19 @@ public final class ReportStream {
     return commitWaitMs() > BEHIND_MS;
   }
 
-  /** How long the oldest of what is due has waited, for credit or for its commit. */
-  long behindMs() {
-    return Math.max(commitWaitMs(), batches.overdueMs(stripe.nowMs()));
+  /** How long the oldest of what is due has waited for the shard, or 0 while that keeps up. */
+  public long lagMs() {
+    long waitMs = Math.max(commitWaitMs(), batches.overdueMs(stripe.nowMs()));
+    return waitMs > BEHIND_MS ? waitMs : 0;
+  }
+
+  public long uncommittedItems() {
+    return batches.size() + unacknowledgedWeight;
   }
 
   /** A shard that is behind gets fewer, so that more facts have merged before it must take them. */
   void sendRoutineBatch() {
-    if (behindMs() <= BEHIND_MS || stripe.nowMs() - lastBatchMs >= BEHIND_BATCH_MS) {
+    if (lagMs() == 0 || stripe.nowMs() - lastBatchMs >= BEHIND_BATCH_MS) {
       sendBatch();
     }
   }

@@ -13,6 +13,7 @@ import jigsaw.consensus.GroupStatus;
 import jigsaw.consensus.log.Leader;
 import jigsaw.evidence.query.AgentProblem;
 import jigsaw.evidence.query.AgentStatus;
+import jigsaw.evidence.query.TierLag;
 import jigsaw.evidence.query.TierStatus;
 import jigsaw.files.text.Json;
 import jigsaw.net.ResourceGuard;
@@ -95,6 +96,7 @@ final class MonitoringEndpoints {
         "Its machine's clock minus the cluster's time.",
         (services.clock().machineMs() - services.clock().nowMs()) / 1000.0);
     addStorage(tier, out);
+    addLags(tier.lags(), out);
     addAgents(tier.agents(), out);
     addGateways(out);
     addGroups(out);
@@ -235,6 +237,24 @@ final class MonitoringEndpoints {
             .labelValues(name, "unserved")
             .inc(Math.max(0, row.path("unserved_messages").asLong()));
       }
+    }
+  }
+
+  private static void addLags(List<TierLag> lags, Exposition out) {
+    Gauge behind =
+        out.gauge("tier_behind_seconds", "How long its work waits for a tier that is behind.", "tier");
+    Gauge waiting =
+        out.gauge("tier_waiting", "The events or facts that wait for such a tier.", "tier");
+    Gauge left =
+        out.gauge(
+            "tier_catch_up_seconds",
+            "Until the tier has caught up, or -1 while its backlog is not shrinking.",
+            "tier");
+    for (TierLag lag : lags) {
+      behind.labelValues(lag.tier()).set(lag.behindMs() / 1000.0);
+      waiting.labelValues(lag.tier()).set(lag.waiting());
+      left.labelValues(lag.tier())
+          .set(lag.catchUpMs() == TierLag.NEVER ? -1 : lag.catchUpMs() / 1000.0);
     }
   }
 

@@ -30,6 +30,7 @@ import jigsaw.consensus.GroupStatus;
 import jigsaw.core.log.Event;
 import jigsaw.evidence.query.AgentStatus;
 import jigsaw.evidence.query.SquadStatus;
+import jigsaw.evidence.query.TierLag;
 import jigsaw.evidence.query.TierStatus;
 import jigsaw.node.http.request.ScriptedNode;
 import jigsaw.shard.ShardMember;
@@ -227,6 +228,28 @@ public class HttpApiTest {
           .doesNotContain(name);
       assertThat(cluster.client.status().path("clock_offsets_ms").path(name).asLong())
           .isEqualTo(-2400);
+    }
+  }
+
+  @Test
+  void statusAndMetricsSayWhichTierIsBehindAndForHowLong(@TempDir Path temp) {
+    try (ScriptedCluster cluster = new ScriptedCluster(temp)) {
+      List<TierLag> lags =
+          List.of(
+              new TierLag(TierLag.SQUADS, 0, 0, 0),
+              new TierLag(TierLag.ofShard(0), 4000, 9000, 1500));
+      cluster.nodes.getFirst().tier =
+          new TierStatus(List.of(), List.of(), false, Map.of(), lags);
+
+      assertThat(send(cluster, "GET", "metrics", cluster.folder.readToken()).body())
+          .contains(
+              "jigsaw_tier_behind_seconds{tier=\"squads\"} 0.0\n",
+              "jigsaw_tier_behind_seconds{tier=\"shard-0\"} 4.0\n",
+              "jigsaw_tier_waiting{tier=\"shard-0\"} 9000.0\n",
+              "jigsaw_tier_catch_up_seconds{tier=\"shard-0\"} 1.5\n");
+      assertThat(cluster.client.status().path("nodes").path(0).path("behind").toString())
+          .isEqualTo(
+              "[{\"tier\":\"shard-0\",\"by_ms\":4000,\"waiting\":9000,\"caught_up_in_ms\":1500}]");
     }
   }
 

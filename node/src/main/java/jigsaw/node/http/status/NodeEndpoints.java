@@ -17,6 +17,7 @@ import jigsaw.core.spec.Roster;
 import jigsaw.evidence.query.AgentProblem;
 import jigsaw.evidence.query.AgentStatus;
 import jigsaw.evidence.query.SquadStatus;
+import jigsaw.evidence.query.TierLag;
 import jigsaw.evidence.query.TierStatus;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
@@ -87,6 +88,8 @@ public final class NodeEndpoints {
       return;
     }
     document.put("disk_full", tier.diskFull());
+    ArrayNode behind = document.putArray("behind");
+    tier.lags().stream().filter(lag -> lag.behindMs() > 0).forEach(lag -> behind.add(toJson(lag)));
     MirrorEndpoints.describe(services, document);
     OptionalLong keepMs = RetentionSetting.keepMs(services.administration().current());
     document.put("retention", RetentionActions.describe(keepMs));
@@ -126,6 +129,12 @@ public final class NodeEndpoints {
     ObjectNode counters = document.putObject("counters");
     new TreeMap<>(tier.counters()).forEach(counters::put);
     reply.document(document);
+  }
+
+  private static ObjectNode toJson(TierLag lag) {
+    ObjectNode entry = Json.MAPPER.createObjectNode().put("tier", lag.tier());
+    entry.put("by_ms", lag.behindMs()).put("waiting", lag.waiting());
+    return lag.catchUpMs() == TierLag.NEVER ? entry : entry.put("caught_up_in_ms", lag.catchUpMs());
   }
 
   static ObjectNode toJson(AgentProblem problem) {

@@ -315,6 +315,7 @@ public final class StatusText {
       notes.add("its disk is full, so it refuses evidence");
     }
     node.path("shortages").forEach(shortage -> notes.add("IT IS " + shortage.asString()));
+    node.path("behind").forEach(lag -> notes.add(behind(lag)));
     long offsetMs = node.path("clock_offset_ms").asLong(0);
     if (Math.abs(offsetMs) >= 1000) {
       notes.add("ITS CLOCK is %+d ms from the cluster's time".formatted(offsetMs));
@@ -337,6 +338,24 @@ public final class StatusText {
     return "%-4s  %-11s  %s"
         .formatted(
             node.path("node").asString(), node.path("state").asString(), String.join("; ", notes));
+  }
+
+  private static String behind(JsonNode lag) {
+    String tier = lag.path("tier").asString();
+    boolean squads = tier.equals("squads");
+    return "%s BEHIND by %s, with %d %s waiting, and %s"
+        .formatted(
+            squads ? "its squads are" : tier.replace('-', ' ') + " is",
+            seconds(lag.path("by_ms")),
+            lag.path("waiting").asLong(),
+            squads ? "events" : "facts",
+            lag.has("caught_up_in_ms")
+                ? "should have caught up in " + seconds(lag.get("caught_up_in_ms"))
+                : "not catching up yet");
+  }
+
+  private static String seconds(JsonNode ms) {
+    return Math.ceilDiv(ms.asLong(), 100) / 10.0 + " s";
   }
 
   private static String shard(JsonNode shard) {

@@ -425,8 +425,8 @@ public final class Decider {
     }
     placeDeciders.clearTouched();
     for (long left = workUnits; left > 0; ) {
-      // The last eighth goes in turn, so that nothing starves if judging never ends.
-      int i = workQueue.next(heldFrom(scope), left > workUnits / 8);
+      // Where Unknowns are wanted the last eighth goes in turn, so that judging starves nothing.
+      int i = workQueue.next(heldFrom(scope), !scope.announces() || left > workUnits / 8);
       if (i < 0) {
         break;
       }

@@ -29,8 +29,8 @@ final class StatusCollector {
   private final Sessions sessions;
   private final Reports reports;
   private final Slices slices;
-  private final LagMeter ownLag = new LagMeter(TierLag.SQUADS);
-  private final List<LagMeter> shardLags = new ArrayList<>();
+  private final BacklogTrend ownLag = new BacklogTrend(TierLag.SQUADS);
+  private final List<BacklogTrend> shardLags = new ArrayList<>();
 
   StatusCollector(
       StripeContext stripe,
@@ -51,7 +51,7 @@ final class StatusCollector {
     ownLag.tick(nowMs, sessions.lagMs(), this::owedEvents);
     for (int shard = 0; shard < reports.streams().size(); shard++) {
       if (shard == shardLags.size()) {
-        shardLags.add(new LagMeter(TierLag.ofShard(shard)));
+        shardLags.add(new BacklogTrend(TierLag.ofShard(shard)));
       }
       ReportStream stream = reports.streams().get(shard);
       shardLags.get(shard).tick(nowMs, stream.lagMs(), stream::uncommittedItems);
@@ -71,7 +71,7 @@ final class StatusCollector {
   }
 
   private List<TierLag> lags() {
-    return Stream.concat(Stream.of(ownLag), shardLags.stream()).map(LagMeter::lag).toList();
+    return Stream.concat(Stream.of(ownLag), shardLags.stream()).map(BacklogTrend::lag).toList();
   }
 
   void take(Consumer<TierStatus> taken) {

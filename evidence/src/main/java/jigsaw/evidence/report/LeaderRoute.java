@@ -109,7 +109,7 @@ final class LeaderRoute {
     }
   }
 
-  /** {@code stalled} says that reports have made no progress for {@link #DETOUR_AFTER_MS}. */
+  /** {@code stalled} says that the leader has not answered the reports for too long. */
   Change onLeader(int from, FromShard.Leader news, boolean stalled) {
     long nowMs = stripe.nowMs();
     if (news.node() == FromShard.Leader.NOBODY

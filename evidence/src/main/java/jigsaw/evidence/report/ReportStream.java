@@ -17,6 +17,7 @@ import jigsaw.evidence.context.StripeContext;
 import jigsaw.evidence.state.OpenReports;
 import jigsaw.wire.Timings;
 import jigsaw.wire.report.FromShard;
+import jigsaw.wire.report.SendPacer;
 import jigsaw.wire.report.StreamPosition;
 import jigsaw.wire.report.ToShard;
 import jigsaw.wire.report.ToShard.Prerequisite;
@@ -33,7 +34,7 @@ import jigsaw.wire.report.ToShard.Prerequisite;
  */
 public final class ReportStream {
   /** A shard takes a report in one step, which an urgent fact may have to wait for. */
-  private static final int MOST_REPORT_ITEMS = 512;
+  private static final int MOST_REPORT_ITEMS = 128;
 
   private static final int LEAST_REPORT_ITEMS = 32;
 
@@ -41,12 +42,12 @@ public final class ReportStream {
   private static final int FIRST_CREDIT = 1024;
 
   // These bound the memory, whatever the credit.
-  private static final int WINDOW_REPORTS = 128;
+  private static final int WINDOW_REPORTS = 256;
   private static final long WINDOW_BYTES = 2 << 20;
 
   /**
    * What is resent at first, since every stripe resends to a slow leader at once. Each round that
-   * is committed quadruples it.
+   * arrives quadruples it.
    */
   private static final long FIRST_RESEND_BYTES = 16 << 10;
 
@@ -74,6 +75,7 @@ public final class ReportStream {
 
   private final StripeContext stripe;
   private final UrgentChannel urgent;
+  private final SendPacer pacer = new SendPacer();
   private final Deque<Sent> unacknowledged = new ArrayDeque<>();
 
   /** The report that was last encoded. */
@@ -108,6 +110,8 @@ public final class ReportStream {
   private StreamPosition committed = StreamPosition.NONE;
   private long claimAtMs = Long.MIN_VALUE;
   private long progressMs;
+  private long ackedMs = Long.MIN_VALUE / 2;
+  private long newLeaderMs = Long.MIN_VALUE;
   private boolean overflowed;
   private boolean probeDue;
   private long lastSentMs = Long.MIN_VALUE;
@@ -125,7 +129,7 @@ public final class ReportStream {
     this.maxWaitingItems = maxWaitingItems;
     batches = new Batches(windows);
     route = new LeaderRoute(stripe, shard, members);
-    urgent = new UrgentChannel(stripe, windows, route);
+    urgent = new UrgentChannel(windows);
     stream = newStream();
   }
 
@@ -135,11 +139,11 @@ public final class ReportStream {
 
   /** Has a fact that is in a batch also leave with the next {@link #send}. */
   void sendAhead(Fact fact) {
-    urgent.waiting.add(fact);
+    urgent.add(fact);
   }
 
   void sendAhead(Breach breach) {
-    urgent.waiting.rest.breach(breach);
+    urgent.add(breach);
   }
 
   /** Goes on from where another stream was. Whatever is given later builds on that. */
@@ -205,9 +209,10 @@ public final class ReportStream {
     return batches.size() + unacknowledgedWeight;
   }
 
-  /** A shard that is behind gets fewer, so that more facts have merged before it must take them. */
+  /** A shard that is slow gets fewer, so that more facts have merged before it must take them. */
   void sendRoutineBatch() {
-    if (lagMs() == 0 || stripe.nowMs() - lastBatchMs >= BEHIND_BATCH_MS) {
+    long slownessMs = Math.max(lagMs(), pacer.slownessMs(commitWaitMs()));
+    if (stripe.nowMs() - lastBatchMs >= Math.min(slownessMs, BEHIND_BATCH_MS)) {
       sendBatch();
     }
   }
@@ -227,14 +232,15 @@ public final class ReportStream {
     sendUrgent();
     while (batches.hasDue() && unacknowledgedWeight < credit && hasRoom()) {
       lastBatchNumber = nextNumber;
-      // With two reports in flight, the shard has one at hand while the other is acknowledged.
-      int items = Math.clamp(credit / 2, LEAST_REPORT_ITEMS, MOST_REPORT_ITEMS);
+      // With several in flight, the shard has one at hand while another is acknowledged.
+      int items = Math.clamp(credit / 4, LEAST_REPORT_ITEMS, MOST_REPORT_ITEMS);
       Report report = encode(items, batches::take, batches::putBack);
       stripe.count(Counters.Name.FACTS_REPORTED, report.facts().size());
       sendNumbered(report);
     }
     probeDue |= urgent.isShortOfRoom() && urgent.awaitsReport(nextNumber);
-    if (probeDue && hasRoom()) {
+    // A probe behind other reports would only lengthen the line that it is meant to measure.
+    if (probeDue && unacknowledged.size() < 2) {
       sendNumbered(encode(1, _ -> Report.of(List.of()), _ -> {}));
     }
   }
@@ -246,13 +252,19 @@ public final class ReportStream {
   /** A cluster that is not finalized yet takes these only as numbered reports. */
   private void sendUrgent() {
     boolean unordered = ToShard.hasUrgentTopic();
+    int unconfirmed = unordered ? urgent.unconfirmedMessages() : unacknowledged.size();
+    if (!urgent.hasDue() || !pacer.maySend(unconfirmed, commitWaitMs(), stripe.nowMs())) {
+      return;
+    }
+    pacer.onSent(stripe.nowMs());
     while (urgent.hasDue() && (unordered || hasRoom())) {
-      Report report = encode(UrgentChannel.MESSAGE_ITEMS, urgent::take, urgent.waiting::addAll);
+      Report report = encode(UrgentChannel.MESSAGE_ITEMS, urgent::take, urgent::addAll);
       stripe.count(Counters.Name.URGENT_BYTES_TO_MISSION_TIER, body.size());
       if (unordered) {
         int version = stripe.mission().version();
         ToShard message = new ToShard.Urgent(stripe.index(), assumed(), version, body.toBytes());
-        urgent.send(message.toBytes(), report.weight(), nextNumber);
+        route.sendUrgent(route.leader(), message.toBytes());
+        urgent.onSent(report, nextNumber);
       } else {
         sendNumbered(report);
       }
@@ -317,6 +329,7 @@ public final class ReportStream {
 
   void onAck(int from, FromShard.Ack ack) {
     route.onAck(from);
+    ackedMs = stripe.nowMs();
     if (ack.stream() != stream) {
       return;
     }
@@ -327,21 +340,29 @@ public final class ReportStream {
       committed = new StreamPosition(stream, sent.number());
       committedSentMs = sent.sentMs();
       progressMs = stripe.nowMs();
+      if (sent.sentMs() >= newLeaderMs) {
+        pacer.onConfirmed(progressMs - sent.sentMs());
+      }
       unacknowledgedBytes -= sent.message().length;
       unacknowledgedWeight -= sent.report().weight();
       // While it resends, a shorter patience would end each round to a distant leader too soon.
       patienceMs = ack.through() < missedThrough ? patienceMs : FIRST_PATIENCE_MS;
       resendAtMs = stripe.nowMs() + patienceMs;
     }
-    if (ack.through() >= resentThrough) {
-      resendBytes = Math.min(4 * resendBytes, WINDOW_BYTES);
-      resendSome();
+    // What the leader holds needs no resending, however long it takes to commit.
+    long heldThrough = ack.through() + ack.queued();
+    if (heldThrough >= resentThrough) {
+      resendBytes = Math.clamp(4 * resendBytes, FIRST_RESEND_BYTES, WINDOW_BYTES);
+      resendAfter(heldThrough);
     }
     send();
   }
 
   void onLeader(int from, FromShard.Leader news) {
-    follow(route.onLeader(from, news, hasWaited(LeaderRoute.DETOUR_AFTER_MS)));
+    // A leader that is only slow answers in the end, and no other way would be quicker.
+    long allowedMs = LeaderRoute.DETOUR_AFTER_MS + 2 * pacer.slownessMs(0);
+    boolean answers = stripe.nowMs() - ackedMs <= allowedMs + patienceMs - FIRST_PATIENCE_MS;
+    follow(route.onLeader(from, news, hasWaited(allowedMs) && (ackedMs <= progressMs || !answers)));
   }
 
   void onEcho(int from, FromShard.Echo echo) {
@@ -352,11 +373,14 @@ public final class ReportStream {
     if (change == LeaderRoute.Change.LEADER) {
       // A shard that has lost its log should hear so before it decides anything.
       claimAtMs = Long.MIN_VALUE;
+      newLeaderMs = stripe.nowMs();
+      pacer.reset();
     }
     if (change != LeaderRoute.Change.NONE) {
       patienceMs = FIRST_PATIENCE_MS;
-      urgent.resend();
-      resend();
+      urgent.takeBackUnconfirmed();
+      sendUrgent();
+      resend(change == LeaderRoute.Change.LEADER ? FIRST_RESEND_BYTES : 1);
     }
   }
 
@@ -377,6 +401,7 @@ public final class ReportStream {
     prerequisites.addAll(assumed);
     unacknowledged.forEach(sent -> batches.open().addAll(sent.report()));
     batches.dropCoverage();
+    urgent.takeBackUnconfirmed();
     openNewStream();
   }
 
@@ -391,7 +416,6 @@ public final class ReportStream {
     unacknowledged.clear();
     unacknowledgedBytes = 0;
     unacknowledgedWeight = 0;
-    urgent.onNewStream();
     committed = StreamPosition.NONE;
     lastSentMs = Long.MIN_VALUE;
     replaces = nextNumber > 1 ? stream : replaces;
@@ -431,7 +455,8 @@ public final class ReportStream {
   }
 
   private void dropWaiting() {
-    urgent.waiting.clear();
+    urgent.takeBackUnconfirmed();
+    urgent.dropWaiting();
     batches.clear();
     prerequisites.clear();
   }
@@ -446,6 +471,7 @@ public final class ReportStream {
 
   void tick() {
     if (hurried
+        && pacer.slownessMs(commitWaitMs()) == 0
         && (unacknowledged.isEmpty() || unacknowledged.getFirst().number() > lastBatchNumber)) {
       sendBatch();
     }
@@ -453,14 +479,15 @@ public final class ReportStream {
     if (overflowed) {
       dropWaiting();
     }
-    // Urgent facts that have found no room are not worth keeping once their batch has left.
-    if (batches.size() == 0 || urgent.waiting.size() > maxWaitingItems) {
-      urgent.waiting.clear();
+    // Urgent facts that have found no room are not worth keeping once their batch is committed.
+    if ((batches.size() == 0 && unacknowledged.isEmpty()) || urgent.waitingItems() > maxWaitingItems) {
+      urgent.dropWaiting();
     }
     if (urgent.awaitsReport(nextNumber)) {
       // Only a report that stays unacknowledged tells the standbys that urgent facts may be lost.
       probe(Long.MAX_VALUE);
     }
+    send();
     route.tick(commitWaitMs());
     if (stripe.nowMs() > hotDueMs) {
       // With nothing to report it would not notice a cut, and would miss the event requests.
@@ -480,27 +507,30 @@ public final class ReportStream {
       return;
     }
     patienceMs = Math.min(2 * patienceMs, LAST_PATIENCE_MS);
-    resend();
+    // The leader is more likely slow than cut off. Its answer to one report says what it lacks.
+    resend(1);
     route.sendToOthers(unacknowledged.getFirst().message());
   }
 
-  private void resend() {
+  private void resend(long firstBytes) {
     resendAtMs = stripe.nowMs() + patienceMs;
     missedThrough = nextNumber - 1;
-    resendBytes = FIRST_RESEND_BYTES;
-    resendSome();
+    resendBytes = firstBytes;
+    resendAfter(0);
   }
 
-  private void resendSome() {
+  private void resendAfter(long heldThrough) {
     long bytes = 0;
     for (Sent sent : unacknowledged) {
       if (sent.number() > missedThrough || bytes >= resendBytes) {
         return;
       }
-      stripe.count(Counters.Name.RESENT_BYTES_TO_MISSION_TIER, sent.message().length);
-      route.send(sent.message());
-      bytes += sent.message().length;
-      resentThrough = sent.number();
+      if (sent.number() > heldThrough) {
+        stripe.count(Counters.Name.RESENT_BYTES_TO_MISSION_TIER, sent.message().length);
+        route.send(sent.message());
+        bytes += sent.message().length;
+        resentThrough = sent.number();
+      }
     }
   }
 }

@@ -2,9 +2,10 @@ package jigsaw.evidence.report;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import jigsaw.core.report.Breach;
+import jigsaw.core.report.Fact;
 import jigsaw.core.report.Report;
-import jigsaw.evidence.context.Counters;
-import jigsaw.evidence.context.StripeContext;
+import jigsaw.core.report.ReportOutbox;
 
 /**
  * The facts and breaches that may prove a Violation, on their way past a stream's reports. The
@@ -12,51 +13,77 @@ import jigsaw.evidence.context.StripeContext;
  *
  * <p>Nobody acknowledges them. The leader commits them before any report that comes later, so the
  * acknowledgement of such a report frees their room.
+ *
+ * <p>A returning fleet brings urgent facts by the thousand, also of the present window. So half of
+ * the room is kept for the facts of the present moment. The others go newest window first.
  */
 final class UrgentChannel {
-  /** The room, in items, however little credit the shard gives. */
-  private static final int LEAST_ROOM = 1024;
-
   /** So that the leader reads and weighs one in a moment. */
-  static final int MESSAGE_ITEMS = 256;
+  static final int MESSAGE_ITEMS = 128;
 
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Sent(long beforeReport, int items, byte[] message) {}
+  /** The room, in items, however little credit the shard gives. */
+  private static final int LEAST_ROOM = 512;
 
-  final WindowedOutbox waiting;
+  private record Sent(long beforeReport, Report report) {}
 
-  private final StripeContext stripe;
   private final WindowRanks windows;
-  private final LeaderRoute route;
+  private final ReportOutbox present = new ReportOutbox();
+  private final WindowedOutbox earlier;
   private final Deque<Sent> unconfirmed = new ArrayDeque<>();
   private int unconfirmedItems;
   private int room = LEAST_ROOM;
 
-  UrgentChannel(StripeContext stripe, WindowRanks windows, LeaderRoute route) {
-    this.stripe = stripe;
+  UrgentChannel(WindowRanks windows) {
     this.windows = windows;
-    this.route = route;
-    waiting = new WindowedOutbox(windows);
+    earlier = new WindowedOutbox(windows);
   }
 
-  /** Half of the room is kept for the live windows. */
+  void add(Fact fact) {
+    if (windows.isOfPresentMoment(fact)) {
+      present.fact(fact);
+    } else {
+      earlier.add(fact);
+    }
+  }
+
+  void add(Breach breach) {
+    present.breach(breach);
+  }
+
+  void addAll(Report report) {
+    report.facts().forEach(this::add);
+    report.breaches().forEach(this::add);
+  }
+
+  int waitingItems() {
+    return present.size() + earlier.size();
+  }
+
+  int unconfirmedMessages() {
+    return unconfirmed.size();
+  }
+
   boolean hasDue() {
-    return isShortOfRoom()
-        ? unconfirmedItems < room && waiting.factsFrom(windows.firstLive()) > 0
-        : !waiting.isEmpty();
+    return present.isEmpty() ? !isShortOfRoom() && !earlier.isEmpty() : unconfirmedItems < room;
+  }
+
+  boolean isShortOfRoom() {
+    return unconfirmedItems >= room / 2;
   }
 
   /** Removes up to so many items. Call it only while something {@linkplain #hasDue is due}. */
   Report take(int mostItems) {
-    return waiting.take(
-        isShortOfRoom() ? Math.min(mostItems, waiting.factsFrom(windows.firstLive())) : mostItems);
+    if (present.size() > room) {
+      // They come faster than they leave, and the oldest must not hold up the newest.
+      present.drainFacts(Math.max(0, present.size() - room / 2), earlier::add);
+    }
+    return present.isEmpty() ? earlier.take(mostItems) : present.take(mostItems);
   }
 
   /** {@code nextReport} is the number that the stream's next report will have. */
-  void send(byte[] message, int items, long nextReport) {
-    unconfirmed.add(new Sent(nextReport, items, message));
-    unconfirmedItems += items;
-    route.sendUrgent(route.leader(), message);
+  void onSent(Report report, long nextReport) {
+    unconfirmed.add(new Sent(nextReport, report));
+    unconfirmedItems += report.weight();
   }
 
   /** Whether something has been sent, and no report is on its way that would confirm any of it. */
@@ -64,28 +91,22 @@ final class UrgentChannel {
     return !unconfirmed.isEmpty() && unconfirmed.getFirst().beforeReport == nextReport;
   }
 
-  boolean isShortOfRoom() {
-    return unconfirmedItems >= room / 2;
-  }
-
   void onCommitted(long throughReport, int credit) {
-    room = Math.max(LEAST_ROOM, 2 * credit);
+    room = Math.max(LEAST_ROOM, credit);
     while (!unconfirmed.isEmpty() && unconfirmed.getFirst().beforeReport <= throughReport) {
-      unconfirmedItems -= unconfirmed.remove().items;
+      unconfirmedItems -= unconfirmed.remove().report.weight();
     }
   }
 
-  /** Sends what may have been lost again, the latest first. */
-  void resend() {
-    for (Sent sent : unconfirmed.reversed()) {
-      stripe.count(Counters.Name.RESENT_BYTES_TO_MISSION_TIER, sent.message.length);
-      route.sendUrgent(route.leader(), sent.message);
-    }
-  }
-
-  /** The stream numbers its reports from 1 again. */
-  void onNewStream() {
+  /** What may have been lost waits again. It merges there, so it leaves in few messages. */
+  void takeBackUnconfirmed() {
+    unconfirmed.forEach(sent -> addAll(sent.report));
     unconfirmed.clear();
     unconfirmedItems = 0;
+  }
+
+  void dropWaiting() {
+    present.take(present.size());
+    earlier.clear();
   }
 }

@@ -5,7 +5,11 @@ import jigsaw.evidence.context.StripeContext;
 
 /** Ranks a stripe's work by its window. The newer the window, the sooner the work is done. */
 final class WindowRanks {
+  /** Longer than an urgent event takes to reach its fold, even on a poor link. */
+  private static final long PRESENT_MS = 1000;
+
   private final StripeContext stripe;
+  private long nowMs;
   private long present;
 
   WindowRanks(StripeContext stripe) {
@@ -15,12 +19,17 @@ final class WindowRanks {
 
   /** The clock is too dear to read for each fact. */
   void tick() {
-    present = stripe.mission().windowOf(stripe.loop().wallMs());
+    nowMs = stripe.loop().wallMs();
+    present = stripe.mission().windowOf(nowMs);
+  }
+
+  boolean isOfPresentMoment(Fact fact) {
+    return fact.throughMs() >= nowMs - PRESENT_MS;
   }
 
   /** See {@link jigsaw.core.spec.Mission#firstLiveWindow}. */
   long firstLive() {
-    return stripe.mission().firstLiveWindow(stripe.mission().startOf(present));
+    return stripe.mission().firstLiveWindow(nowMs);
   }
 
   /**

@@ -36,6 +36,12 @@ public interface Loop extends Executor {
     return 0;
   }
 
+  /**
+   * Says that the running task has done so much work, in units of about one fact. On a real machine
+   * that has taken its time already. A simulated one counts it, and may let time pass for it.
+   */
+  default void worked(long units) {}
+
   /** A scheduled task. */
   interface Timer {
     void cancel();

@@ -23,6 +23,10 @@ import jigsaw.wire.report.ToShard;
  * </ol>
  */
 final class Admission {
+  // What a message costs the leader before it is decided, for the simulation's count.
+  private static final int MESSAGE_UNITS = 8;
+  private static final int READ_PER_UNIT = 4;
+
   final Lookahead lookahead;
   final RoutineQueue routine;
 
@@ -40,9 +44,9 @@ final class Admission {
     this.state = state;
     this.loop = loop;
     input = new InputReader(state);
-    lookahead = new Lookahead(state);
+    lookahead = new Lookahead(state, loop);
     routine = new RoutineQueue(state);
-    credit = new ReportCredit(loop.monotonicNanos());
+    credit = new ReportCredit(state.pace(), loop.monotonicNanos());
     sequencer = new ReportSequencer(shard, input, state, stripes, credit, this::takeInOrder);
   }
 
@@ -80,6 +84,7 @@ final class Admission {
 
   RoutineQueue.Slice takeSlice(long timeMs, long quickestCommitNanos) {
     RoutineQueue.Slice slice = routine.take(timeMs, quickestCommitNanos);
+    routine.noteBacklog(credit.isWanted(), timeMs);
     inFlightWeight += slice.weight();
     credit.onSlice(slice.weight(), inFlightWeight, !routine.hasReports(), loop.monotonicNanos());
     return slice;
@@ -100,6 +105,7 @@ final class Admission {
   }
 
   private Report newsIn(Report report) {
+    loop.worked(MESSAGE_UNITS + report.weight() / READ_PER_UNIT);
     return state.latestDecider().view().withoutKnown(report);
   }
 

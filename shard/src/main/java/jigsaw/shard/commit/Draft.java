@@ -2,6 +2,7 @@ package jigsaw.shard.commit;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import jigsaw.core.stamp.Stamp;
 import jigsaw.core.verdict.Answer;
@@ -25,6 +26,7 @@ final class Draft {
   private final long number;
   private final Pace pace;
   private final LongSupplier nanos;
+  private final LongConsumer worked;
   private final Ledger ledger;
   private final ShardDecider decider;
   private final List<Decision.Output> outputs = new ArrayList<>();
@@ -37,8 +39,13 @@ final class Draft {
 
   private Decision.Id latest;
 
-  /** No other draft of the shard may have that number. */
   Draft(long number, StateCopy stateCopy, Pace pace, LongSupplier nanos) {
+    this(number, stateCopy, pace, nanos, _ -> {});
+  }
+
+  /** No other draft of the shard may have that number. See {@code Loop.worked} for the last. */
+  Draft(long number, StateCopy stateCopy, Pace pace, LongSupplier nanos, LongConsumer worked) {
+    this.worked = worked;
     this.number = number;
     this.nanos = nanos;
     this.pace = pace;
@@ -61,10 +68,14 @@ final class Draft {
       ledger.skipTo(position, decider.timeMs());
     }
     int doubts = doubtsIn(input);
-    long startNanos = doubts > 0 ? nanos.getAsLong() : 0;
+    long items = input instanceof Entry entry ? entry.items() : 0;
+    long startNanos = items > 0 ? nanos.getAsLong() : 0;
     decider.decideNews(input, this::add);
+    worked.accept(items);
     if (doubts > 0) {
       pace.measuredDoubts(doubts, nanos.getAsLong() - startNanos);
+    } else if (items > 0) {
+      pace.measuredInput(items, nanos.getAsLong() - startNanos);
     }
     if (input instanceof Entry entry && entry.workUnits() > 0) {
       doTasks(entry);
@@ -113,8 +124,10 @@ final class Draft {
     long startNanos = nanos.getAsLong();
     List<Verdict> records = decider.doTasks(entry);
     add(records);
+    boolean usedAll = decider.decider().hasTasks(entry.scope());
+    worked.accept(usedAll ? entry.workUnits() : records.size());
     long tookNanos = nanos.getAsLong() - startNanos;
-    if (decider.decider().hasTasks(entry.scope())) {
+    if (usedAll) {
       pace.measured(entry.workUnits(), tookNanos);
     }
     if (records.stream().anyMatch(one -> one.answer() == Answer.UNKNOWN && !one.settled())) {

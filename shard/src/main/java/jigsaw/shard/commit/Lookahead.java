@@ -19,6 +19,7 @@ import jigsaw.core.rule.PlaceState;
 import jigsaw.core.spec.Mission;
 import jigsaw.decide.settle.Forecast;
 import jigsaw.decide.urgency.Hints;
+import jigsaw.host.Loop;
 import jigsaw.shard.state.Entry;
 
 /**
@@ -35,6 +36,9 @@ final class Lookahead {
 
   /** An urgent entry stays small. Another follows it at once with the rest. */
   private static final int MOST_URGENT = 256;
+
+  /** For the simulation's count. Most looks end after a glance at each fact. */
+  private static final int WEIGHED_PER_UNIT = 4;
 
   /** One place's latest facts. Committed ones are dropped when the place is next looked at. */
   private static final class Pending {
@@ -83,12 +87,14 @@ final class Lookahead {
   }
 
   private final LeaderState state;
+  private final Loop loop;
   private final List<Pending[]> byRule = new ArrayList<>();
   private final List<Pending> unweighed = new ArrayList<>();
   private final Deque<List<Fact>> proving = new ArrayDeque<>();
   private final Deque<Breach> urgentBreaches = new ArrayDeque<>();
 
-  Lookahead(LeaderState state) {
+  Lookahead(LeaderState state, Loop loop) {
+    this.loop = loop;
     this.state = state;
   }
 
@@ -122,6 +128,7 @@ final class Lookahead {
       if (facts.isEmpty()) {
         continue;
       }
+      loop.worked(facts.size() / WEIGHED_PER_UNIT);
       Forecast forecast = hints.forecast(facts, nowMs);
       if (forecast.demand() != Outlook.NO_DEMAND) {
         hot.accept(place.key, forecast.demand());

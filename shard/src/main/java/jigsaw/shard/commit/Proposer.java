@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import jigsaw.consensus.Group;
 import jigsaw.consensus.log.Leader;
+import jigsaw.host.Loop;
 import jigsaw.host.Peers;
 import jigsaw.schema.shard.CheckpointWanted;
 import jigsaw.shard.state.Decision;
@@ -98,7 +99,8 @@ public final class Proposer {
         && group.status().term() == term
         && head.latest().equals(lent.head().latest())) {
       draftTerm = term;
-      draft = new Draft(term << 32 | ++drafts, lent, pace, group.loop()::monotonicNanos);
+      Loop loop = group.loop();
+      draft = new Draft(term << 32 | ++drafts, lent, pace, loop::monotonicNanos, loop::worked);
     }
     onDraftChange.run();
   }

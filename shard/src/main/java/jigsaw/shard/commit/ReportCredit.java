@@ -2,6 +2,7 @@ package jigsaw.shard.commit;
 
 import java.util.HashMap;
 import java.util.Map;
+import jigsaw.shard.state.Pace;
 import jigsaw.shard.state.Source;
 
 /**
@@ -23,15 +24,25 @@ final class ReportCredit {
 
   private static final long MOST_TOTAL = 32_768;
 
+  /** So that a burst which nobody has foreseen stays short. */
+  private static final int MOST_UNASKED = 1024;
+
   /** With less, a message's own cost would outweigh that of its facts. */
   private static final int LEAST_EACH = 128;
 
   /** A stripe that has sent no report for this long takes no share. */
   private static final long ACTIVE_NANOS = 2_000_000_000;
 
-  private record Latest(long heardNanos, boolean wantsMore) {}
+  private static final class Sender {
+    long heardNanos;
+    boolean wantsMore;
 
-  private final Map<Source, Latest> stripes = new HashMap<>();
+    /** It grows only by what is committed, so the cost of a burst is known before the rest comes. */
+    long ceiling = MOST_UNASKED;
+  }
+
+  private final Pace pace;
+  private final Map<Source, Sender> stripes = new HashMap<>();
   private long total = FIRST_TOTAL;
   private int wanting;
 
@@ -40,17 +51,27 @@ final class ReportCredit {
   private long takenWeight;
   private boolean ranEmpty = true;
 
-  ReportCredit(long nowNanos) {
+  ReportCredit(Pace pace, long nowNanos) {
+    this.pace = pace;
     sinceNanos = nowNanos;
   }
 
   void onReport(Source source, boolean wantsMore, long nowNanos) {
-    Latest before = stripes.put(source, new Latest(nowNanos, wantsMore));
-    wanting += (wantsMore ? 1 : 0) - (before != null && before.wantsMore ? 1 : 0);
+    Sender sender = stripes.computeIfAbsent(source, _ -> new Sender());
+    wanting += (wantsMore ? 1 : 0) - (sender.wantsMore ? 1 : 0);
+    sender.wantsMore = wantsMore;
+    sender.heardNanos = nowNanos;
+  }
+
+  void onCommitted(Source source, int weight) {
+    Sender sender = stripes.get(source);
+    if (sender != null) {
+      sender.ceiling = sender.wantsMore ? of(source) + weight : MOST_UNASKED;
+    }
   }
 
   /**
-   * A slice has taken reports of that weight.
+   * A slice has taken reports and urgent facts of that weight.
    *
    * @param inFlightWeight that of all slices which are not committed yet
    */
@@ -67,18 +88,30 @@ final class ReportCredit {
     } else {
       total = wanting > 0 ? 2 * total : Math.max(total, Math.min(2 * total, IDLE_TOTAL));
     }
-    total = Math.clamp(total, LEAST_EACH, MOST_TOTAL);
-    stripes.values().removeIf(latest -> nowNanos - latest.heardNanos > ACTIVE_NANOS);
-    wanting = (int) stripes.values().stream().filter(Latest::wantsMore).count();
+    total = Math.clamp(total, LEAST_EACH, mostTotal());
+    stripes.values().removeIf(sender -> nowNanos - sender.heardNanos > ACTIVE_NANOS);
+    wanting = (int) stripes.values().stream().filter(sender -> sender.wantsMore).count();
     sinceNanos = nowNanos;
     takenWeight = 0;
     ranEmpty = leftNone;
   }
 
+  /** Whether some stripe has reports that wait for credit. */
+  boolean isWanted() {
+    return wanting > 0;
+  }
+
   /** Those that want more share the whole, since the others leave most of theirs unused. */
   int of(Source source) {
-    Latest latest = stripes.get(source);
-    int sharers = latest != null && latest.wantsMore ? wanting : Math.max(1, stripes.size());
-    return (int) Math.max(LEAST_EACH, total / sharers);
+    Sender sender = stripes.get(source);
+    boolean wants = sender != null && sender.wantsMore;
+    // A cost that has just been measured counts at once, and not only from the next period.
+    long share = Math.min(total, mostTotal()) / (wants ? wanting : Math.max(1, stripes.size()));
+    return (int) Math.max(LEAST_EACH, Math.min(share, wants ? sender.ceiling : MOST_UNASKED));
+  }
+
+  /** Between distant members, twice the line's work may be on its way. */
+  private long mostTotal() {
+    return Math.clamp(pace.itemsIn(3 * WORK_NANOS), LEAST_EACH, MOST_TOTAL);
   }
 }

@@ -137,6 +137,7 @@ final class ReportSequencer {
     for (Waiting waiting : committed) {
       laneOf(waiting.report.source()).takenBytes -= waiting.bytes;
       sources.add(waiting.report.source());
+      credit.onCommitted(waiting.report.source(), waiting.weight);
     }
     sources.forEach(this::acknowledge);
   }
@@ -152,11 +153,13 @@ final class ReportSequencer {
   }
 
   private void acknowledge(Source source) {
+    StreamPosition taken = laneOf(source).taken;
     StreamPosition committed = state.positionOf(source);
-    if (!committed.equals(StreamPosition.NONE)) {
+    if (!taken.equals(StreamPosition.NONE)) {
+      long through = committed.stream() == taken.stream() ? committed.through() : 0;
+      int queued = (int) Math.max(0, taken.through() - through);
       stripes.send(
-          source,
-          new FromShard.Ack(shard, committed.stream(), committed.through(), credit.of(source)));
+          source, new FromShard.Ack(shard, taken.stream(), through, queued, credit.of(source)));
     }
   }
 

@@ -19,8 +19,8 @@ import jigsaw.wire.Timings;
  * depends on how much waits. It is filled in this order:
  *
  * <ol>
- *   <li>facts that have come ahead of their turn, from a stripe or from another region;
- *   <li>reports, and other regions' exports, of which it always takes one each;
+ *   <li>urgent facts, which have come ahead of their reports;
+ *   <li>reports, and as much of other regions' exports, first what came ahead of its turn;
  *   <li>tasks. Judging has a slice's whole work besides. Clears and Unknowns take what is left.
  * </ol>
  */
@@ -37,6 +37,15 @@ final class RoutineQueue {
 
   /** Clears and Unknowns have at least one part in so many of a slice, so that they never stop. */
   private static final int LEAST_TASKS_DIVISOR = 4;
+
+  /** Input that has waited in line, or for credit, for this long is a backlog. */
+  private static final long BACKLOG_MS = 250;
+
+  /**
+   * During a backlog, Clears and Unknowns get a slice only this often. The coverage that would end
+   * most of those Unknowns is at the backlog's end, and they would keep the shard from reaching it.
+   */
+  private static final long BACKLOG_TASKS_EVERY_MS = 1000;
 
   /** The start of a window is left to the Violations that carry on into it. */
   private static final long QUIET_MS = 100;
@@ -66,9 +75,10 @@ final class RoutineQueue {
       List<Arrival> arrivals,
       long workUnits,
       TaskScope scope) {
-    /** That of its reports. */
+    /** That of all it has from the stripes. */
     long weight() {
-      return reports.stream().mapToLong(ReportSequencer.Waiting::weight).sum();
+      return ahead.facts().size()
+          + reports.stream().mapToLong(ReportSequencer.Waiting::weight).sum();
     }
 
     Entry toEntry(long nowMs, List<EventResponse> responses, List<ArchiveRead.Part> readBack) {
@@ -88,6 +98,9 @@ final class RoutineQueue {
   private final LateMarkers lateMarkers = new LateMarkers();
   private long inputDueMs = NEVER;
   private long coverageMs;
+  private long importedBeyondShare;
+  private long backlogSinceMs = NEVER;
+  private long tasksDoneMs;
   private long callingUntilMs;
 
   /** The {@code Pace.announcingNanos} at which that allowance is used up. */
@@ -126,7 +139,18 @@ final class RoutineQueue {
   }
 
   boolean hasReports() {
-    return !reports.isEmpty();
+    return !reports.isEmpty() || !ahead.isEmpty();
+  }
+
+  /** Says whether any stripe waits for credit. Call it after each slice. */
+  void noteBacklog(boolean creditIsWanted, long nowMs) {
+    boolean pressed = creditIsWanted || waitingItems() > 0;
+    backlogSinceMs = pressed ? Math.min(backlogSinceMs, nowMs) : NEVER;
+  }
+
+  private boolean hasBacklog(long nowMs) {
+    // A clock that steps back must not hold the tasks.
+    return backlogSinceMs <= nowMs - BACKLOG_MS && tasksDoneMs <= nowMs;
   }
 
   /** Asks for an entry that has other routine input. */
@@ -165,28 +189,48 @@ final class RoutineQueue {
 
   /** The work is in the units of {@link Decider#doTasks}; an item of a report counts as one. */
   Slice take(long nowMs, long quickestCommitNanos) {
-    long units = state.pace().units(quickestCommitNanos);
+    long items = state.pace().items(quickestCommitNanos);
     long waitedItems = waitingItems();
     List<Arrival> arrivals = new ArrayList<>();
-    Report urgent = joined(ahead.take(units, arrivals));
-    List<Import> imported = importsAhead.take(units, arrivals);
-    // The stripes and other regions each have a share, so that neither's backlog starves the other.
-    long room = Math.max(1, units - (waitedItems - waitingItems()));
-    List<ReportSequencer.Waiting> taken = takeReports(room, quickestCommitNanos, arrivals);
-    imported.addAll(imports.take(room, arrivals));
+    Report urgent = joined(ahead.take(items, arrivals));
+    // A report's acknowledgement gives its stripe room for more urgent facts, so none may be left.
+    long room = Math.max(1, items - (waitedItems - waitingItems()));
+    List<ReportSequencer.Waiting> taken =
+        ahead.isEmpty() ? takeReports(room, quickestCommitNanos, arrivals) : List.of();
+    List<Import> imported = takeImports(items, waitedItems - waitingItems(), arrivals);
     inputDueMs = waitingItems() == 0 ? NEVER : 0;
     long workUnits = 0;
+    boolean onlyJudges = false;
     if (nowMs >= tasksDueMs(nowMs)) {
-      long left = units - (waitedItems - waitingItems());
+      long units = state.pace().units(quickestCommitNanos);
+      long left = units - units * (waitedItems - waitingItems()) / items;
       boolean judges = state.latestDecider().hasPlacesToJudge();
       workUnits = judges ? units : Math.max(units / LEAST_TASKS_DIVISOR, left);
+      onlyJudges = hasBacklog(nowMs) && nowMs < tasksDoneMs + BACKLOG_TASKS_EVERY_MS;
+      tasksDoneMs = onlyJudges ? tasksDoneMs : nowMs;
     }
 
     boolean announces =
         !lateMarkers.holdsUnknowns(nowMs)
             && (nowMs >= callingUntilMs || state.pace().announcingNanos() < allowanceEndNanos);
-    TaskScope scope = new TaskScope(nowMs >= markersEndMs(nowMs), announces);
+    TaskScope scope = new TaskScope(nowMs >= markersEndMs(nowMs), announces && !onlyJudges);
     return new Slice(urgent, taken, imported, arrivals, workUnits, scope);
+  }
+
+  /**
+   * The stripes and other regions have equal shares, so that neither's backlog starves the other. A
+   * part may be far larger than a slice, so the slices after it make up for that.
+   */
+  private List<Import> takeImports(long items, long ofStripes, List<Arrival> arrivals) {
+    importedBeyondShare = hasReports() ? Math.max(0, importedBeyondShare - ofStripes) : 0;
+    if (importedBeyondShare > 0) {
+      return List.of();
+    }
+    long waitedItems = waitingItems();
+    List<Import> imported = importsAhead.take(items, arrivals);
+    imported.addAll(imports.take(Math.max(1, items - (waitedItems - waitingItems())), arrivals));
+    importedBeyondShare = waitedItems - waitingItems();
+    return imported;
   }
 
   private List<ReportSequencer.Waiting> takeReports(
@@ -195,7 +239,7 @@ final class RoutineQueue {
     long leastItems = reports.items() - room;
     long doubtsLeft = state.pace().doubts(quickestCommitNanos);
     int bytes = 0;
-    while (hasReports() && reports.items() > leastItems && bytes < ENTRY_BYTES && doubtsLeft > 0) {
+    while (!reports.isEmpty() && reports.items() > leastItems && bytes < ENTRY_BYTES && doubtsLeft > 0) {
       taken.add(reports.remove(arrivals));
       bytes += taken.getLast().bytes();
       doubtsLeft -= taken.getLast().report().report().doubts().size();
@@ -222,6 +266,10 @@ final class RoutineQueue {
     Decider decider = state.latestDecider();
     if (!decider.hasTasks(TaskScope.ALL)) {
       return NEVER;
+    }
+    long heldUntilMs = tasksDoneMs + BACKLOG_TASKS_EVERY_MS;
+    if (hasBacklog(nowMs) && nowMs < heldUntilMs && !decider.hasPlacesToJudge()) {
+      return heldUntilMs;
     }
     long markersEndMs = markersEndMs(nowMs);
     return nowMs < markersEndMs && decider.hasTasks(BUT_LATEST)

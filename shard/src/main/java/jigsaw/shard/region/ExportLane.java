@@ -21,6 +21,7 @@ import jigsaw.schema.border.BorderLetter;
 import jigsaw.schema.border.BorderReceipt;
 import jigsaw.schema.border.FoldedWindows;
 import jigsaw.schema.border.GuestViews;
+import jigsaw.wire.report.SendPacer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,8 @@ final class ExportLane {
   private static final int MOST_LIVE_FACTS_OF_A_PLACE = 32_768;
   private static final long FIRST_LIVE_REPEAT_MS = 2000;
 
+  private record Unconfirmed(ExportPosition through, long sentMs) {}
+
   final RemoteLeader owner;
   private final Crossing.Tenure self;
   private final Crossing.Shard shard;
@@ -54,7 +57,8 @@ final class ExportLane {
   /** Where the owner is once all messages have arrived, and where each of those brings it. */
   private ExportPosition sent = ExportPosition.START;
 
-  private final Deque<ExportPosition> inFlight = new ArrayDeque<>();
+  private final Deque<Unconfirmed> inFlight = new ArrayDeque<>();
+  private final SendPacer pacer = new SendPacer();
 
   /** The log has nothing unsent for the owner up to this number. */
   private long scanned;
@@ -65,6 +69,7 @@ final class ExportLane {
   private long lastEnd;
   private boolean mustGoBack = true;
   private long progressMs;
+  private long behindUntilMs;
   private long patienceMs = FIRST_PATIENCE_MS;
   private boolean reading;
 
@@ -91,11 +96,17 @@ final class ExportLane {
       progressMs = self.steadyMs();
       patienceMs = Math.max(FIRST_PATIENCE_MS, patienceMs * 3 / 4);
     }
+    behindUntilMs = receipt.getBehind() ? self.steadyMs() + MOST_PATIENCE_MS : 0;
     held = said;
-    inFlight.removeIf(held::includes);
+    inFlight.stream()
+        .filter(step -> held.includes(step.through))
+        .findFirst()
+        .ifPresent(step -> pacer.onConfirmed(self.steadyMs() - step.sentMs));
+    inFlight.removeIf(step -> held.includes(step.through));
     mustGoBack |= inFlight.isEmpty() && !held.equals(sent);
     if (receipt.hasGuests() && receipt.getEdition() != edition) {
       edition = receipt.getEdition();
+      pacer.reset();
       guestSquads = receipt.getGuests().getNamesList();
       mustGoBack = true;
     }
@@ -112,13 +123,13 @@ final class ExportLane {
 
   /** Sends what is due. */
   void update(Exports exports) {
-    if (!owner.answers()) {
+    if (!owner.answers() && !isOwnerBehind()) {
       mustGoBack = true;
       patienceMs = FIRST_PATIENCE_MS;
       liveRepeatMs = 0;
     } else if (!exports.isWithheld()) {
-      if (!inFlight.isEmpty()
-          && self.steadyMs() - progressMs > patienceMs + 2 * owner.roundTripMs()) {
+      long allowedMs = patienceMs + 2 * (owner.roundTripMs() + pacer.slownessMs(0));
+      if (!inFlight.isEmpty() && self.steadyMs() - progressMs > allowedMs && !isOwnerBehind()) {
         mustGoBack = true;
         patienceMs = Math.min(2 * patienceMs, MOST_PATIENCE_MS);
       }
@@ -137,6 +148,11 @@ final class ExportLane {
     }
   }
 
+  /** Such an owner may be silent for seconds. Going back would send all it holds once more. */
+  private boolean isOwnerBehind() {
+    return behindUntilMs != 0 && self.steadyMs() < behindUntilMs;
+  }
+
   private void goBack(ExportLog log) {
     mustGoBack = false;
     inFlight.clear();
@@ -147,14 +163,14 @@ final class ExportLane {
 
   private void sendLatest(Exports exports) {
     ExportPosition end = exports.log().end();
-    if (liveRepeatMs > 0 && !inFlight.isEmpty()) {
+    if ((liveRepeatMs > 0 && !inFlight.isEmpty()) || inFlight.size() >= MOST_MESSAGES_IN_FLIGHT) {
       // The backlog's last pages take another way, on which a message would overtake them.
       sendAhead(exports);
       return;
     }
     liveRepeatMs = 0;
     // Two messages with one end could not be told apart by their receipts.
-    if (end.number() <= lastEnd || inFlight.size() >= MOST_MESSAGES_IN_FLIGHT) {
+    if (end.number() <= lastEnd || !pacer.maySend(inFlight.size(), waitMs(), self.steadyMs())) {
       return;
     }
     PayloadPacker payload = payloadOf(exports, exports.log().after(scanned));
@@ -176,7 +192,9 @@ final class ExportLane {
 
   private void addCoverage(Exports exports, PayloadPacker payload, BorderExport.Builder export) {
     boolean anew = !exports.equals(coveredBy);
-    if (!anew && payload.isEmpty() && self.steadyMs() - coveredMs < COVERAGE_GAP_MS) {
+    // Coverage is most of what an owner must take, and a slow one can do with the latest.
+    long gapMs = Math.max(payload.isEmpty() ? COVERAGE_GAP_MS : 0, pacer.slownessMs(waitMs()));
+    if (!anew && self.steadyMs() - coveredMs < gapMs) {
       return;
     }
     Rulebook rules = shard.rules();
@@ -249,10 +267,14 @@ final class ExportLane {
    * each new fact. Nobody acknowledges those, so the first part is repeated, ever more seldom.
    */
   private void sendAhead(Exports exports) {
+    if (liveRepeatMs > 0 && !pacer.maySend(Integer.MAX_VALUE, waitMs(), self.steadyMs())) {
+      return;
+    }
+    pacer.onSent(self.steadyMs());
     if (liveRepeatMs == 0) {
       aheadThrough = exports.log().end().number();
     }
-    if (liveRepeatMs == 0 || self.steadyMs() >= liveDueMs) {
+    if (liveRepeatMs == 0 || (self.steadyMs() >= liveDueMs && !isOwnerBehind())) {
       liveRepeatMs = Math.max(FIRST_LIVE_REPEAT_MS, 2 * liveRepeatMs);
       liveDueMs = self.steadyMs() + liveRepeatMs;
       exports
@@ -285,7 +307,13 @@ final class ExportLane {
     progressMs = inFlight.isEmpty() ? self.steadyMs() : progressMs;
     send(export.setAfter(Crossing.packed(sent)).setThrough(Crossing.packed(through)), backlog);
     sent = through;
-    inFlight.add(through);
+    inFlight.add(new Unconfirmed(through, self.steadyMs()));
+    pacer.onSent(self.steadyMs());
+  }
+
+  /** The age of the oldest message that the owner has not committed. */
+  private long waitMs() {
+    return inFlight.isEmpty() ? 0 : self.steadyMs() - inFlight.getFirst().sentMs;
   }
 
   private void send(BorderExport.Builder export, boolean backlog) {

@@ -1,6 +1,8 @@
 package jigsaw.shard.region;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,8 +39,16 @@ final class ImportLane {
   private static final Logger LOG = LoggerFactory.getLogger(ImportLane.class);
   private static final long WARNING_GAP_MS = 600_000;
 
-  /** Beyond this many uncommitted items it drops messages, which are sent again. */
+  /**
+   * Beyond this many uncommitted items it drops messages, which are sent again. Those that have come
+   * ahead of their turn have as much room again.
+   */
   private static final int MOST_WAITING_ITEMS = 100_000;
+
+  /** Behind more items than this, a proved Violation does not wait for its message's turn. */
+  private static final int SHORT_LINE_ITEMS = 500;
+
+  private static final long BEHIND_MS = 150;
 
   private final RemoteLeader home;
   private final Crossing.Tenure self;
@@ -47,6 +57,10 @@ final class ImportLane {
   private final List<EventRequest> questions = new ArrayList<>();
   private final RangeSet knownLost = new RangeSet();
   private int waitingItems;
+
+  /** When each of the ordered parts came that are not committed yet. */
+  private final Deque<Long> stepsTakenMs = new ArrayDeque<>();
+
   private long homeHasEdition;
 
   private long warnAgainMs = Long.MIN_VALUE;
@@ -107,7 +121,7 @@ final class ImportLane {
             || !report.isEmpty()
             || !payload.proofs.isEmpty()
             || !payload.outOfBoundsPieces.isEmpty())
-        && waitingItems < MOST_WAITING_ITEMS) {
+        && waitingItems < (step == null ? 2 : 1) * MOST_WAITING_ITEMS) {
       Import part =
           new Import(
               home.region,
@@ -122,9 +136,19 @@ final class ImportLane {
               List.copyOf(payload.strangers),
               covers && export.hasFolded() ? payload.unpack(export.getFolded()) : null,
               views);
-      waitingItems += part.size();
-      shard.take(part);
+      if (step != null && waitingItems > SHORT_LINE_ITEMS && !part.proofs().isEmpty()) {
+        take(part.proofsAlone());
+      }
+      take(part);
     }
+  }
+
+  private void take(Import part) {
+    waitingItems += part.size();
+    if (part.step() != null) {
+      stepsTakenMs.add(self.steadyMs());
+    }
+    shard.take(part);
   }
 
   /** Of the lost times, only those that this leader has yet to commit. */
@@ -163,6 +187,9 @@ final class ImportLane {
 
   void committed(Import part) {
     waitingItems -= part.size();
+    if (part.step() != null) {
+      stepsTakenMs.poll();
+    }
     knownLost.addAll(part.history().lostTimes());
   }
 
@@ -206,6 +233,7 @@ final class ImportLane {
             .setHeld(Crossing.packed(held))
             .setEdition(edition())
             .setCargo(payload.finish())
+            .setBehind(isBehind() && FormatChange.REPORT_CREDIT.isInUse())
             .addAllHot(hotNames)
             .addAllCrowded(crowdedNames);
     outOfBoundsPieces.forEach(outOfBoundsPiece -> receipt.addVisited(askFor(outOfBoundsPiece)));
@@ -220,6 +248,10 @@ final class ImportLane {
     toldVisited = visited;
     asked = false;
     pressing = false;
+  }
+
+  private boolean isBehind() {
+    return !stepsTakenMs.isEmpty() && self.steadyMs() - stepsTakenMs.getFirst() > BEHIND_MS;
   }
 
   /** This region needs the agent's row, and its home the place. */

@@ -53,6 +53,18 @@ public record Entry(
         SAME_HISTORY);
   }
 
+  /** About how many facts and seals it brings. */
+  public long items() {
+    long items = urgent.facts().size();
+    for (StreamReport next : reports) {
+      items += next.report().weight();
+    }
+    for (Import part : imports) {
+      items += part.size();
+    }
+    return items;
+  }
+
   public Entry beginning(long history) {
     return new Entry(
         timeMs, urgent, reports, eventResponses, readBack, workUnits, scope, imports, history);

@@ -20,6 +20,8 @@ public final class Pace {
   /** With less, an entry's own cost would outweigh its work, and being behind would add to it. */
   private static final long LEAST_WORK_UNITS = 200;
 
+  private static final long LEAST_ITEMS = 64;
+
   /**
    * A doubt visits every place in its agent's reach, so it may cost nothing or milliseconds. An
    * entry of many would hold the loop for so long that the others elect a new leader.
@@ -30,6 +32,7 @@ public final class Pace {
 
   private double doubtNanos = COLD_DOUBT_NANOS;
   private double unitNanos = COLD_UNIT_NANOS;
+  private double itemNanos = COLD_UNIT_NANOS;
   private long announcingNanos;
   private long usualCommitNanos;
 
@@ -56,8 +59,31 @@ public final class Pace {
    * are. The usual one also tells of a slow disk or a starved thread.
    */
   public long units(long quickestCommitNanos) {
+    return unitsIn(sliceNanos(quickestCommitNanos));
+  }
+
+  /** How many facts and seals take as long as {@link #units}. */
+  public long items(long quickestCommitNanos) {
+    return Math.max(LEAST_ITEMS, itemsIn(sliceNanos(quickestCommitNanos)));
+  }
+
+  /** How many facts and seals it decides in that time. */
+  public long itemsIn(long nanos) {
+    return (long) ((double) nanos / itemNanos);
+  }
+
+  /** Learns from an entry's input, unless that is so little that the entry's own cost hides it. */
+  public void measuredInput(long items, long nanos) {
+    if (items >= LEAST_ITEMS) {
+      // A backlog is over in a few slices, so this must rise faster than the tasks' measure does.
+      double latest = Math.clamp((double) nanos / (double) items, LEAST_UNIT_NANOS, 4 * itemNanos);
+      itemNanos += (latest - itemNanos) / 2;
+    }
+  }
+
+  private long sliceNanos(long quickestCommitNanos) {
     long sliceNanos = Math.max(quickestCommitNanos, usualCommitNanos) / SLICES_PER_COMMIT;
-    return unitsIn(Math.clamp(sliceNanos, LEAST_SLICE_NANOS, MOST_SLICE_NANOS));
+    return Math.clamp(sliceNanos, LEAST_SLICE_NANOS, MOST_SLICE_NANOS);
   }
 
   private long unitsIn(long sliceNanos) {

@@ -116,7 +116,7 @@ class RoutineQueueTest {
 
     assertThat(leader.queue.take(START_MS + 1000, 0).reports()).hasSize(1);
     IntStream.range(0, 10).forEach(_ -> leader.state.pace().measuredDoubts(16, 16_000));
-    IntStream.range(0, 10).forEach(_ -> leader.state.pace().measured(1000, 1_000_000));
+    IntStream.range(0, 10).forEach(_ -> leader.state.pace().measuredInput(1000, 1_000_000));
     assertThat(leader.queue.take(START_MS + 1000, 0).reports())
         .as("once they prove cheap")
         .hasSize(8);

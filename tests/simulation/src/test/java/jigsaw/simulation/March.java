@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import jigsaw.agent.Agent;
 import jigsaw.agent.AgentGroup;
@@ -30,6 +31,7 @@ import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.evidence.query.EvidencePage;
+import jigsaw.evidence.query.TierStatus;
 import jigsaw.host.Loop;
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.SimHost;
@@ -39,10 +41,12 @@ import jigsaw.node.roles.Node;
 import jigsaw.wire.Cursor;
 import jigsaw.wire.GroupSettings;
 import jigsaw.wire.Placement;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Three nodes, and six robots, one for each order of the replicas. Each marches through a row of
- * forbidden cells, so every few steps are a new Violation, whose live wait is timed.
+ * forbidden cells, so every few steps are a new Violation, whose live wait is timed. A seventh
+ * robot may hold a backlog.
  */
 final class March implements GroupListener {
   static final int NODES = 3;
@@ -54,23 +58,55 @@ final class March implements GroupListener {
   private static final int STEPS_IN_A_CELL = 17;
   private static final long FIRST_STEP_MS = World.START_MS + 8000;
 
+  /** The zones lie one on the other, far north of the cells. Each tenth reaches further east. */
+  static final int ZONES = 2000;
+
+  private static final int ZONES_NORTH_M = 20_000;
+  private static final int ZONE_M = 1000;
+  private static final long BUDGET = 1_000_000;
+
+  /** What the nodes' work costs where there is a backlog: a slow shard's time for one fact. */
+  private static final long MICROS_PER_UNIT = 200;
+
+  /** For so many seconds before the march, the seventh robot emits once a second. */
+  static final int BACKLOG_SECONDS = 7;
+
+  /**
+   * What the seventh robot has recorded while jammed.
+   *
+   * @param inAllZones or else in a tenth of them
+   * @param large whether each emission is so large that it is urgent. None breaks a budget
+   */
+  record Backlog(boolean inAllZones, boolean large) {
+    int facts() {
+      return BACKLOG_SECONDS * (inAllZones ? ZONES : ZONES / 10);
+    }
+  }
+
   final World world;
 
-  private final Setup setup = setup();
+  private final Setup setup;
   private final Stage stage;
   private final SimNodes cluster;
   private final int machines;
   private final Map<Integer, Long> enteredMs = new HashMap<>();
   private final Map<Integer, Long> shownMs = new HashMap<>();
+  private IntConsumer onEntered = _ -> {};
+  private IntConsumer onShown = _ -> {};
 
   /** Returns once the robots have their links and have begun to march. */
   March(long seed) {
-    this(seed, 0);
+    this(seed, 0, null);
+  }
+
+  /** The same, with a seventh robot that stays jammed until {@link #endJam}. */
+  March(long seed, Backlog backlog) {
+    this(seed, 0, backlog);
   }
 
   /** The same, with a fourth node that has joined and holds nothing. */
   static March withSpare(long seed) {
-    March march = new March(seed, 1);
+    March march = new March(seed, 1, null);
     march.order("add", NodeChanges.add(new Placement.Node("n" + NODES, "s", "other", 1, 2, 3)));
     assertThat(march.world.runUntil(() -> march.placement().nodes().size() > NODES, 3000)).isTrue();
     march.cluster.startSpare();
@@ -80,14 +116,19 @@ final class March implements GroupListener {
     return march;
   }
 
-  private March(long seed, int spares) {
+  private March(long seed, int spares, @Nullable Backlog backlog) {
+    setup = setup(backlog != null);
     machines = NODES + spares;
     world = new World(seed);
     stage = Stage.of(world, setup);
     cluster = new SimNodes(stage, spares);
     for (int robot = 0; robot < ROBOTS; robot++) {
       int index = robot;
-      world.addMachine().boot(host -> boot(host, stage.logs().get(index), index));
+      world.addMachine().boot(host -> march(host, index));
+    }
+    if (backlog != null) {
+      IntStream.range(0, NODES).forEach(node -> world.machine(node).chargeForWork(MICROS_PER_UNIT));
+      world.addMachine().boot(host -> emit(host, backlog)).radio().jam();
     }
     world.runFor(FIRST_STEP_MS - world.wallMs());
     assertThat(cluster.awaited()).isEmpty();
@@ -109,6 +150,33 @@ final class March implements GroupListener {
 
   Machine robot(int index) {
     return world.machine(machines + index);
+  }
+
+  void endJam() {
+    robot(ROBOTS).radio().up();
+    robot(ROBOTS).radio().reset();
+  }
+
+  /** One of the squad tier's counters, summed over the nodes. */
+  long counter(String name) {
+    return tiers().stream().mapToLong(tier -> tier.counters().getOrDefault(name, 0L)).sum();
+  }
+
+  List<TierStatus> tiers() {
+    List<CompletableFuture<TierStatus>> asked =
+        IntStream.range(0, NODES).mapToObj(node -> node(node).squads().status()).toList();
+    world.runUntil(() -> asked.stream().allMatch(CompletableFuture::isDone), 1000);
+    return asked.stream().map(CompletableFuture::resultNow).toList();
+  }
+
+  long term() {
+    return node(0).missionTier().groups().getFirst().status().term();
+  }
+
+  /** Hears of each cell as it is entered, and as its Violation is shown. */
+  void watch(IntConsumer entered, IntConsumer shown) {
+    onEntered = entered;
+    onShown = shown;
   }
 
   void order(String id, Administration.Change change) {
@@ -174,25 +242,30 @@ final class March implements GroupListener {
         page -> {
           for (Feed.Item item : page.items()) {
             Verdict verdict = item.verdict();
-            if (verdict.rule() == 0 && verdict.answer() == Answer.VIOLATION) {
-              shownMs.putIfAbsent(verdict.place(), world.wallMs());
+            if (verdict.rule() == 0
+                && verdict.answer() == Answer.VIOLATION
+                && shownMs.putIfAbsent(verdict.place(), world.wallMs()) == null) {
+              onShown.accept(verdict.place());
             }
           }
           follow(feed);
         });
   }
 
-  private void boot(SimHost host, SentLog sent, int robot) {
+  private AgentGroup groupOf(SimHost host, Loop loop, int robot) {
+    return new AgentGroup(
+        host,
+        loop,
+        "spool",
+        new AgentGroup.Setup(
+            setup.rulebook(), setup.placement(), AgentSettings.DEFAULT, loop::wallMs),
+        List.of(new Member(robot, Setup.key(robot), stage.logs().get(robot).tap(host.dialer()))),
+        this);
+  }
+
+  private void march(SimHost host, int robot) {
     Loop loop = host.newLoop("robot");
-    AgentGroup group =
-        new AgentGroup(
-            host,
-            loop,
-            "spool",
-            new AgentGroup.Setup(
-                setup.rulebook(), setup.placement(), AgentSettings.DEFAULT, loop::wallMs),
-            List.of(new Member(robot, Setup.key(robot), sent.tap(host.dialer()))),
-            this);
+    AgentGroup group = groupOf(host, loop, robot);
     long startMs = FIRST_STEP_MS + world.random().nextInt(STEP_MS * STEPS_IN_A_CELL);
     loop.execute(
         () -> {
@@ -201,20 +274,36 @@ final class March implements GroupListener {
         });
   }
 
+  private void emit(SimHost host, Backlog backlog) {
+    Loop loop = host.newLoop("robot");
+    AgentGroup group = groupOf(host, loop, ROBOTS);
+    loop.execute(() -> group.start(0));
+    int latE7 = Field.lat(ZONES_NORTH_M + ZONE_M / 2);
+    int lonE7 = Field.lon(ZONE_M / 2 + (backlog.inAllZones ? 0 : ZONE_M));
+    long amount = backlog.large ? BUDGET / 100 : 1;
+    for (int second = 0; second < BACKLOG_SECONDS; second++) {
+      loop.schedule(
+          500_000 + 1_000_000L * second,
+          () -> group.agents().getFirst().record(Event.emit(loop.wallMs(), latE7, lonE7, amount)));
+    }
+  }
+
   private void step(Loop loop, Agent agent, int robot, long startMs) {
     long nowMs = loop.wallMs();
     int column = Math.clamp(Math.floorDiv(nowMs - startMs, STEP_MS * STEPS_IN_A_CELL), -1, 99);
     agent.record(
         Event.position(
             nowMs, Field.lat(2 * CELL_M * robot + 5), Field.lon(CELL_M * column + CELL_M / 2)));
-    if (column >= 0 && column < CELLS_IN_A_ROW) {
-      enteredMs.putIfAbsent(robot * CELLS_IN_A_ROW + column, nowMs);
+    int cell = robot * CELLS_IN_A_ROW + column;
+    if (column >= 0 && column < CELLS_IN_A_ROW && enteredMs.putIfAbsent(cell, nowMs) == null) {
+      onEntered.accept(cell);
     }
     loop.schedule(STEP_MS * 1000, () -> step(loop, agent, robot, startMs));
   }
 
-  private static Setup setup() {
-    List<AgentSpec> robots = IntStream.range(0, ROBOTS).mapToObj(March::robotSpec).toList();
+  private static Setup setup(boolean hasZones) {
+    List<AgentSpec> robots =
+        IntStream.range(0, ROBOTS + (hasZones ? 1 : 0)).mapToObj(March::robotSpec).toList();
     List<PlaceSpec> cells =
         IntStream.range(0, ROBOTS * CELLS_IN_A_ROW).mapToObj(March::cell).toList();
     RuleSpec rule =
@@ -229,7 +318,7 @@ final class March implements GroupListener {
             30,
             robots,
             List.of(),
-            List.of(rule));
+            hasZones ? List.of(rule, budget()) : List.of(rule));
     List<Placement.Node> nodes =
         IntStream.range(0, NODES)
             .mapToObj(n -> new Placement.Node("n" + n, "s", "h", 1, 2, 3))
@@ -247,6 +336,19 @@ final class March implements GroupListener {
     String key = Setup.key(index).publicBase64();
     return new AgentSpec(
         "r" + index, "s", "r", null, 20, List.of(), 0, AgentSpec.UNLIMITED, AgentSpec.NO_AREA, key);
+  }
+
+  private static RuleSpec budget() {
+    List<PlaceSpec> zones =
+        IntStream.range(0, ZONES)
+            .mapToObj(
+                zone ->
+                    new PlaceSpec(
+                        "zone-" + zone,
+                        Field.square(0, ZONES_NORTH_M, zone % 10 == 0 ? 2 * ZONE_M : ZONE_M),
+                        BUDGET))
+            .toList();
+    return new RuleSpec("radio", "budget", RuleSpec.Scope.REACH, zones, 60_000, List.of());
   }
 
   private static PlaceSpec cell(int index) {

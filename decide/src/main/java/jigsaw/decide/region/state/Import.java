@@ -52,6 +52,23 @@ public record Import(
     return folded != null || !views.isEmpty();
   }
 
+  /** Its proofs, to go ahead of their turn. */
+  public Import proofsAlone() {
+    return new Import(
+        region,
+        changeNumber,
+        lag,
+        HomeHistory.NONE,
+        null,
+        Report.of(List.of()),
+        proofs,
+        List.of(),
+        List.of(),
+        List.of(),
+        null,
+        Map.of());
+  }
+
   public int size() {
     return 1
         + report.facts().size()

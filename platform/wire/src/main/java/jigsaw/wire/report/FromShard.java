@@ -18,14 +18,16 @@ public sealed interface FromShard {
   /**
    * The stream's reports from 1 through this number are committed.
    *
+   * @param queued how many more the leader holds for now. They are not safe, and another leader
+   *     will lack them
    * @param credit the {@code Report.weight} that the stream may have sent beyond those
    */
-  record Ack(int shard, long stream, long through, int credit) implements FromShard {
+  record Ack(int shard, long stream, long through, int queued, int credit) implements FromShard {
     /** What a stream may have in flight in a cluster that is too old to give credit. */
     public static final int FIXED_CREDIT = 4096;
 
     public Ack(int shard, long stream, long through) {
-      this(shard, stream, through, FIXED_CREDIT);
+      this(shard, stream, through, 0, FIXED_CREDIT);
     }
   }
 
@@ -87,7 +89,7 @@ public sealed interface FromShard {
     ByteWriter out = new ByteWriter().u8(FORMAT).varint(shard());
     switch (this) {
       case Ack m when FormatChange.REPORT_CREDIT.isInUse() ->
-          out.u8(7).int64(m.stream).varint(m.through).varint(m.credit);
+          out.u8(7).int64(m.stream).varint(m.through).varint(m.queued).varint(m.credit);
       case Ack m -> out.u8(0).int64(m.stream).varint(m.through);
       case UnknownStream m -> out.u8(1).int64(m.stream).int64(m.held);
       case Forgotten m -> m.claimed.write(out.u8(5));
@@ -108,7 +110,7 @@ public sealed interface FromShard {
     int shard = in.index();
     return switch (in.index(8)) {
       case 0 -> new Ack(shard, in.int64(), in.varint());
-      case 7 -> new Ack(shard, in.int64(), in.varint(), in.index());
+      case 7 -> new Ack(shard, in.int64(), in.varint(), in.index(), in.index());
       case 1 -> new UnknownStream(shard, in.int64(), in.int64());
       case 2 -> new Leader(shard, in.varint(), (int) in.signed());
       case 3 -> new Ask(shard, in.index(), in.blob());

@@ -18,6 +18,8 @@ public final class Machine {
   private long clockSteps;
   private long clockSetToMicros = World.START_MS * 1000;
   private double clockRate = 1;
+  private long workMicros;
+  private long workUnits;
 
   Machine(World world, int node, SplittableRandom random) {
     this.world = world;
@@ -53,6 +55,21 @@ public final class Machine {
       world.guard(host, () -> program.accept(host));
     }
     return this;
+  }
+
+  /** From now on, each unit of {@link jigsaw.host.Loop#worked} holds its loop for so long. */
+  public void chargeForWork(long microsEach) {
+    workMicros = microsEach;
+  }
+
+  /** All that its processes have ever told {@link jigsaw.host.Loop#worked}. */
+  public long workUnits() {
+    return workUnits;
+  }
+
+  void work(long units) {
+    workUnits += units;
+    world.blockUntil(world.nowMicros() + units * workMicros);
   }
 
   public boolean up() {

@@ -64,6 +64,11 @@ final class SimLoop implements Loop {
     return host.monotonicNanos();
   }
 
+  @Override
+  public void worked(long units) {
+    host.machine().work(units);
+  }
+
   void wake() {
     if (!waking && !queue.isEmpty()) {
       waking = true;

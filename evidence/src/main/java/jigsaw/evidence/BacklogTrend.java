@@ -6,7 +6,7 @@ import java.util.function.LongSupplier;
 import jigsaw.evidence.query.TierLag;
 
 /** Follows one tier's backlog while it is behind, to tell when it will have caught up. */
-final class LagMeter {
+final class BacklogTrend {
   private static final long SAMPLE_MS = 500;
 
   /** Long enough to even out the batches, and short enough to follow the end of a burst. */
@@ -18,7 +18,7 @@ final class LagMeter {
   private final Deque<Sample> samples = new ArrayDeque<>();
   private long behindMs;
 
-  LagMeter(String tier) {
+  BacklogTrend(String tier) {
     this.tier = tier;
   }
 

@@ -9,9 +9,12 @@ AGENTS = int(os.environ.get("AGENTS", min(6000, 400 * (len(os.sched_getaffinity(
 DEADLINE_MS = 5000
 
 
-def late_since(run, calm_s, since_ms):
-    """Whether one that was provable from then on came late. None of the first seconds may have."""
-    run.finish(every=AGENTS)
+def late_since(run, calm_s, since_ms, agents=AGENTS, with_backlog=False):
+    """Whether one that was provable from then on came late. None of the first seconds may have.
+
+    With the backlog, so does one that was provable earlier and not yet shown. Its wait begins then.
+    """
+    run.finish(every=agents)
     path = run.folder / "waits.csv"
     if not path.exists():
         raise SetUpFailed((run.folder / "bench.log").read_text()[-400:])
@@ -23,11 +26,15 @@ def late_since(run, calm_s, since_ms):
     calm_until_ms = run.live + 1000 * calm_s - DEADLINE_MS
     if any(at < calm_until_ms and wait > DEADLINE_MS for at, wait in waits):
         raise SetUpFailed("Violations were late before anything happened")
-    later = [wait for at, wait in waits if at >= since_ms]
+    later = [
+        at + wait - max(at, since_ms)
+        for at, wait in waits
+        if at + (wait if with_backlog else 0) >= since_ms
+    ]
     if not later:
         raise SetUpFailed("no Violation fell into that time")
     late = sum(wait > DEADLINE_MS for wait in later)
     return (
         late > 0,
-        f"{late} of {len(later)} were late with {AGENTS} agents; the worst took {max(later):.0f} ms",
+        f"{late} of {len(later)} were late with {agents} agents; the worst took {max(later):.0f} ms",
     )

@@ -94,6 +94,9 @@ final class Admission {
     inFlightWeight -= slice.weight();
     routine.applied(slice);
     sequencer.onCommitted(slice.reports());
+    if (!slice.reports().isEmpty()) {
+      loop.execute(sequencer::acknowledgeCommitted);
+    }
   }
 
   private void takeInOrder(ReportSequencer.Waiting arrived) {

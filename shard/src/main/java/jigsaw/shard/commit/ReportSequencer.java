@@ -58,6 +58,7 @@ final class ReportSequencer {
   private final ReportCredit credit;
   private final Consumer<Waiting> inOrder;
   private final Map<Source, Lane> lanes = new TreeMap<>();
+  private final Set<Source> owedAcknowledgement = new TreeSet<>();
 
   ReportSequencer(
       int shard,
@@ -131,15 +132,19 @@ final class ReportSequencer {
     return StreamPosition.NONE;
   }
 
-  /** Frees the room of committed reports, and acknowledges them. */
+  /** Frees the room of committed reports. {@link #acknowledgeCommitted} must follow. */
   void onCommitted(List<Waiting> committed) {
-    Set<Source> sources = new TreeSet<>();
     for (Waiting waiting : committed) {
       laneOf(waiting.report.source()).takenBytes -= waiting.bytes;
-      sources.add(waiting.report.source());
+      owedAcknowledgement.add(waiting.report.source());
       credit.onCommitted(waiting.report.source(), waiting.weight);
     }
-    sources.forEach(this::acknowledge);
+  }
+
+  /** Many slices commit together, and one message tells a stripe of them all. */
+  void acknowledgeCommitted() {
+    owedAcknowledgement.forEach(this::acknowledge);
+    owedAcknowledgement.clear();
   }
 
   private void take(Lane lane, Waiting first) {

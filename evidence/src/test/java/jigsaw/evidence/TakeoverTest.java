@@ -67,6 +67,23 @@ class TakeoverTest {
     assertThat(takeovers()).isZero();
   }
 
+  @Test
+  void aShardThatIsSlowForAllMovesNoSquad() {
+    TestLink link = cluster.connect(0, 0);
+    world.runFor(SHIPPED_MS);
+    for (int node = 0; node < 3; node++) {
+      for (int member : TestCluster.SHARD_MEMBERS) {
+        world.network().delay(node, member, 2500);
+      }
+    }
+    for (int seq = 1; seq <= 30; seq++) {
+      link.send(cluster.emission(0, seq, 1));
+      world.runFor(500);
+    }
+
+    assertThat(takeovers()).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"crash", "pause", "isolated", "disk", "shard", "origin"})
   void aFailedPrimaryCostsAViolationAtMost300Ms(String failure) {

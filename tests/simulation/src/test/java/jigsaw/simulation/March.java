@@ -281,6 +281,12 @@ final class March implements GroupListener {
     int latE7 = Field.lat(ZONES_NORTH_M + ZONE_M / 2);
     int lonE7 = Field.lon(ZONE_M / 2 + (backlog.inAllZones ? 0 : ZONE_M));
     long amount = backlog.large ? BUDGET / 100 : 1;
+    // An agent sends a backlog of few events as urgent, whatever they are.
+    for (long micros = 100_000; micros < 1_000_000L * BACKLOG_SECONDS; micros += 20_000) {
+      loop.schedule(
+          micros,
+          () -> group.agents().getFirst().record(Event.position(loop.wallMs(), latE7, lonE7)));
+    }
     for (int second = 0; second < BACKLOG_SECONDS; second++) {
       loop.schedule(
           500_000 + 1_000_000L * second,

@@ -83,7 +83,8 @@ final class StatusCollector {
           SquadReplica squad = left.poll();
           if (squad == null) {
             taken.accept(
-                new TierStatus(agents, squads, logs.isFull(), stripe.counters().snapshot(), lags()));
+                new TierStatus(
+                    agents, squads, logs.isFull(), stripe.counters().snapshot(), lags()));
             return false;
           }
           squads.add(squad.status(stripe.nowMs(), logs.isFit()));

@@ -480,7 +480,8 @@ public final class ReportStream {
       dropWaiting();
     }
     // Urgent facts that have found no room are not worth keeping once their batch is committed.
-    if ((batches.size() == 0 && unacknowledged.isEmpty()) || urgent.waitingItems() > maxWaitingItems) {
+    if ((batches.size() == 0 && unacknowledged.isEmpty())
+        || urgent.waitingItems() > maxWaitingItems) {
       urgent.dropWaiting();
     }
     if (urgent.awaitsReport(nextNumber)) {

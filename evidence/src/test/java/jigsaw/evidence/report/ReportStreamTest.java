@@ -125,7 +125,9 @@ class ReportStreamTest {
     reports.coverage(Coverage.initial(rulebook.mission(), 0));
     run(reports::sendBatch);
 
-    for (int round = 0; numbered.stream().allMatch(one -> read(one).coverage().isEmpty()); round++) {
+    for (int round = 0;
+        numbered.stream().allMatch(one -> read(one).coverage().isEmpty());
+        round++) {
       assertThat(round).isLessThan(100);
       int first = 10_000 + 2 * CREDIT * round;
       IntStream.range(first, first + 2 * CREDIT).forEach(squad -> reports.fact(total(squad, 0)));

@@ -242,7 +242,8 @@ final class MonitoringEndpoints {
 
   private static void addLags(List<TierLag> lags, Exposition out) {
     Gauge behind =
-        out.gauge("tier_behind_seconds", "How long its work waits for a tier that is behind.", "tier");
+        out.gauge(
+            "tier_behind_seconds", "How long its work waits for a tier that is behind.", "tier");
     Gauge waiting =
         out.gauge("tier_waiting", "The events or facts that wait for such a tier.", "tier");
     Gauge left =

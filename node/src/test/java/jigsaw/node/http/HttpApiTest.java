@@ -238,8 +238,7 @@ public class HttpApiTest {
           List.of(
               new TierLag(TierLag.SQUADS, 0, 0, 0),
               new TierLag(TierLag.ofShard(0), 4000, 9000, 1500));
-      cluster.nodes.getFirst().tier =
-          new TierStatus(List.of(), List.of(), false, Map.of(), lags);
+      cluster.nodes.getFirst().tier = new TierStatus(List.of(), List.of(), false, Map.of(), lags);
 
       assertThat(send(cluster, "GET", "metrics", cluster.folder.readToken()).body())
           .contains(

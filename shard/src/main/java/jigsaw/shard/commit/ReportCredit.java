@@ -37,7 +37,9 @@ final class ReportCredit {
     long heardNanos;
     boolean wantsMore;
 
-    /** It grows only by what is committed, so the cost of a burst is known before the rest comes. */
+    /**
+     * It grows only by what is committed, so the cost of a burst is known before the rest comes.
+     */
     long ceiling = MOST_UNASKED;
   }
 

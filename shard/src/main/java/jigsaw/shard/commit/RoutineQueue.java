@@ -239,7 +239,10 @@ final class RoutineQueue {
     long leastItems = reports.items() - room;
     long doubtsLeft = state.pace().doubts(quickestCommitNanos);
     int bytes = 0;
-    while (!reports.isEmpty() && reports.items() > leastItems && bytes < ENTRY_BYTES && doubtsLeft > 0) {
+    while (!reports.isEmpty()
+        && reports.items() > leastItems
+        && bytes < ENTRY_BYTES
+        && doubtsLeft > 0) {
       taken.add(reports.remove(arrivals));
       bytes += taken.getLast().bytes();
       doubtsLeft -= taken.getLast().report().report().doubts().size();

@@ -40,8 +40,8 @@ final class ImportLane {
   private static final long WARNING_GAP_MS = 600_000;
 
   /**
-   * Beyond this many uncommitted items it drops messages, which are sent again. Those that have come
-   * ahead of their turn have as much room again.
+   * Beyond this many uncommitted items it drops messages, which are sent again. Those that have
+   * come ahead of their turn have as much room again.
    */
   private static final int MOST_WAITING_ITEMS = 100_000;
 

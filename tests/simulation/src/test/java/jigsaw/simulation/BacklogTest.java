@@ -40,7 +40,8 @@ class BacklogTest {
     assertThat(large.sentPerFact).isLessThan(1.05);
     assertThat(large.lags)
         .as("the operator is told")
-        .anyMatch(lag -> lag.behindMs() > 1000 && lag.waiting() > 0 && lag.catchUpMs() < LONGEST_MS);
+        .anyMatch(
+            lag -> lag.behindMs() > 1000 && lag.waiting() > 0 && lag.catchUpMs() < LONGEST_MS);
   }
 
   private static Outcome run(March.Backlog backlog) {

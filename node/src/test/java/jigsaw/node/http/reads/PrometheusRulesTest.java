@@ -55,7 +55,11 @@ class PrometheusRulesTest {
       AgentStatus forger = new AgentStatus(0, true, 1, 0, List.of(forged));
       node.tier =
           new TierStatus(
-              List.of(forger), List.of(new SquadStatus(0, false, 2, false)), true, Map.of(), List.of(new TierLag(TierLag.ofShard(0), 4000, 9000, TierLag.NEVER)));
+              List.of(forger),
+              List.of(new SquadStatus(0, false, 2, false)),
+              true,
+              Map.of(),
+              List.of(new TierLag(TierLag.ofShard(0), 4000, 9000, TierLag.NEVER)));
       long ahead = node.clock.machineMs() - node.clock.monotonicMs() + 5000;
       node.clock.holdTo(new WallClock.Bounds(ahead, ahead, ahead, true));
       node.unheardShards = List.of(0);

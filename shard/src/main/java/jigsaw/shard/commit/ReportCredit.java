@@ -106,10 +106,13 @@ final class ReportCredit {
   /** Those that want more share the whole, since the others leave most of theirs unused. */
   int of(Source source) {
     Sender sender = stripes.get(source);
-    boolean wants = sender != null && sender.wantsMore;
     // A cost that has just been measured counts at once, and not only from the next period.
-    long share = Math.min(total, mostTotal()) / (wants ? wanting : Math.max(1, stripes.size()));
-    return (int) Math.max(LEAST_EACH, Math.min(share, wants ? sender.ceiling : MOST_UNASKED));
+    long whole = Math.min(total, mostTotal());
+    long share =
+        sender != null && sender.wantsMore
+            ? Math.min(whole / wanting, sender.ceiling)
+            : Math.min(whole / Math.max(1, stripes.size()), MOST_UNASKED);
+    return (int) Math.max(LEAST_EACH, share);
   }
 
   /** Between distant members, twice the line's work may be on its way. */

@@ -47,6 +47,16 @@ thousandths of a core, and MB of garbage a second. The judge passed each run.
 [Easing](leeway.md) was off on links of 20 ms or more, and in any regional cluster, because a region did not know which of its neighbours' places were too crowded to hint. A receipt now names those.
 An agent eases up to a round trip of 150 ms, within which a hint still brings a piece out inside the 250 ms.
 
+One pair of runs of `lossy`, with 3,000 agents for 60 s and one seed, whose builds differ only in that limit. The judge passed both.
+
+| | eased up to 20 ms | up to 150 ms |
+|---|---|---|
+| cores of the cluster | 2.11 | 1.82 |
+| radio bytes for each event | 20.3 | 18.3 |
+| live wait of the worst rule, ms: median; p99 | 7.3; 42 | 8.6; 24 |
+
+That is too few breaches to settle the tail. In a larger eased run, 2 of 867 took 175 and 269 ms, waiting for a held batch or its hint.
+
 It has a price. A jam that begins while an agent holds pieces now hides up to 0.9 s of them on a radio too, and not 0.23 s, and no hint can fetch them.
 
 ## What stands in the way
@@ -60,6 +70,9 @@ The floor for these rows is about 90 at this size, by counts and warm unit costs
 | a tick | 240 | 90 | a dozen parts that each look through their squads, in cold code |
 
 Only fewer packets would gain much more: many agents on one link, or rarer acknowledgements with another way to notice a jam. A frame of events now makes about 130 bytes of garbage until it is stored. Most of the rest comes from markers and peers' messages, which are still objects.
+
+**The longer round may cost the tail.** An urgent batch is settled behind the round before it. On a quiet machine the slowest urgent frames spent 10 to 16 ms there, and the standard load's p99 was 21 ms, against 13.5 in a run of an earlier build with rounds of 50 ms.
+Much else changed between those builds, and the two lengths were not compared alone.
 
 ## What we got wrong
 

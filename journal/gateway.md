@@ -34,7 +34,8 @@ What remains cannot be told from a delay: a clock that is slow for under a secon
 
 An action happened at some time since the state before. As a plain `blind`, every permitted photo would have kept its site Unknown for the rule's whole lookback. A `blind` can
 now say that it hides `only` one action, and the fold weighs that like an action with no fix. The cost is that a budget must have room for the action twice.
-The oracle does not know that field yet, and takes it as a plain `blind`.
+The oracle does not know that field yet, and takes it as a plain `blind`. In a trial that taught it the field and gave random logs such blinds, the engine gave no
+Clear or Violation that the oracle denied. Two seeds differed in who blocks, which was not explained, and the test that fills gaps failed because it fills any `blind` without limit. So that trial was not kept.
 
 ## The client
 
@@ -49,8 +50,13 @@ did so again after each reconnection, so the gateway never caught up. It now ask
 |---|---|---|---|
 | first version, G1 | 1.84 | 918 | 9.6 s; 16.5 s. It never caught up |
 | with the four changes below | 1.22 | 938 | 18 ms; 127 ms |
+| the same on a later build, two more seeds | 1.36; 1.36 | 885; 880 | 699 ms; 9.7 s, and 83 ms; 5.6 s |
 
-They were made together, so their shares are from the first profile of the loop:
+Every verdict of the last three runs was right. The target of 10 ms of added p99 is not shown. In the last run, the waits of seconds were all in the mission's first 15 s,
+while the gateway was still working off the backlog of its cold start. After that each window's median was 22 to 96 ms. How much of that is the gateway's, and how much that
+of three nodes on four cores, was not measured. The next steps are a warm-up like the nodes', and stamps for `benchmarks/phases`.
+
+The four changes were made together, so their shares are from the first profile of the loop:
 
 - Each line was parsed as a tree, written out and parsed again: 31%. Plain events now take one pass: about 16% of a lighter loop.
 - A robot that is behind looked at its marker every 50 ms: 10%, and only once behind. It now looks after a line.

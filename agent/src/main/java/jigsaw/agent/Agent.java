@@ -727,6 +727,8 @@ public final class Agent {
         batcher.flush(true);
       } else if (hint.isNone()) {
         batcher.onHintWithdrawn();
+      } else {
+        batcher.hurryUnsynced();
       }
       boolean wasInCrowd = inCrowd;
       inCrowd = (hint.rules() & group.rulebook().presenceRules()) != 0;

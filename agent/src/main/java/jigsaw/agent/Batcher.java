@@ -124,6 +124,17 @@ final class Batcher {
     }
   }
 
+  /** A routine batch that only waits for its sync counts as sent, but may be what a hint demands. */
+  void hurryUnsynced() {
+    if (isRoutineWaiting()) {
+      flush(true);
+    }
+  }
+
+  private boolean isRoutineWaiting() {
+    return waiting != null && waiting.live && !waiting.urgent;
+  }
+
   /** The hint that pieces were left to wait for may no longer come. */
   void stopAwaitingHint() {
     located = false;
@@ -176,7 +187,7 @@ final class Batcher {
   void flush(boolean urgent) {
     // Earlier routine events go along with urgent ones. Only consecutive events prove a stay, so
     // urgent ones that arrived first could prove nothing.
-    Flush overtaken = urgent && waiting != null && waiting.live && !waiting.urgent ? waiting : null;
+    Flush overtaken = urgent && isRoutineWaiting() ? waiting : null;
     if (nothingGathered() && overtaken == null) {
       return;
     }

@@ -46,6 +46,15 @@ class EaseTest {
   }
 
   @Test
+  void aDemandHurriesTheRoutineBatchThatWaitsForItsSync() {
+    Event stay = easedStay();
+    rig.onLoop(() -> rig.agent().flush());
+    tell(new ToAgent.Hint(0, Map.of(0, stay.timeMs())));
+    rig.idle(1500);
+    assertThat(rig.squad.arrivalOf(stay.seq()).frame().urgent()).isTrue();
+  }
+
+  @Test
   void theEndOfTheEaseCallsForItToo() {
     Event stay = easedStay();
     tell(new ToAgent.Ease(0));

@@ -99,14 +99,14 @@ public enum FormatChange {
   ZSTD_MIRRORS(4),
   /** A journal of evidence notes what has become durable. */
   JOURNALED_DURABILITY(4),
+  /** Squads hold back a zone's totals, for which an earlier shard would not allow. */
+  HELD_TOTALS(4),
   /** An index of evidence says how far back each block's late records reach. */
   INDEXED_LATE_RECORDS(4),
   /** After a take-over, a Violation says that it is unknown whether its evidence is complete. */
   UNAVAILABLE_EVIDENCE(4),
   /** A roll-up can say that it awaits another region's places. Until then it awaits a decision. */
   AWAITED_OTHER_PLACES(4),
-  /** Squads hold back a zone's totals, for which an earlier shard would not allow. */
-  HELD_TOTALS(4),
   ;
 
   private final int format;

@@ -60,4 +60,4 @@ A real agent cannot mark a window until its robot has spoken past the end. Two t
 So a crowd that forms within one reporting period before a window's end waits for up to that period, 50 ms on this load. That is about one crowd in 200, and it sets the p99 of a short run.
 
 The generator now gives every agent that sign at the window's very end. With that, a crowd that formed 13 ms before an end (3,000 agents, seed 119, busy cores) still waited 27 ms, of which 16 passed before the markers left.
-They were signed on the agent's background thread, which gives way to all others. An agent in a crowd now signs on its loop. EDGE
+They were signed on the agent's background thread, which gives way to all others. An agent in a crowd now signs on its loop.

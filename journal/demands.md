@@ -28,6 +28,9 @@ A crowd can begin only when somebody enters. So the cell needs each agent's log 
 The number follows the old list of hot places, which is all that a node of 0.7.0 reads. An older agent is sent the old hint. Where a round trip is long, asking after the newcomer would add that trip to the wait, so
 those agents are still asked for every piece.
 
+A node calls a link slow if its urgent frames have all come over 12 ms after their stamps. On an overloaded machine that was true of many quick links, and their full cells then caused 200 urgent frames a second,
+just when there was no room for them. A robot whose source is a little late would do the same for good. So the node now asks for every piece only *if the agent finds its links long*.
+
 ## Zones
 
 We expected the threshold to matter most, and it matters least: a zone spends little time within three seconds of its budget. Most of the zones' urgent frames came from two cases that needed none.

@@ -119,7 +119,7 @@ final class Batcher {
    * pieces stay urgent a little longer, unless that would add to the work of a node that is behind.
    */
   void onHintWithdrawn() {
-    if (uplink.isOnLongLink() && uplink.paceMs() == 0) {
+    if (uplink.hasOnlyLongLinks() && uplink.paceMs() == 0) {
       eagerUntilMs = group.presentMs() + HINT_LINGER_MS;
     }
   }
@@ -148,7 +148,7 @@ final class Batcher {
     firstSeq = event.seq() - count++;
     newestMs = Math.max(newestMs, event.timeMs());
     uplink.flag(event.seq(), judged);
-    if (judged == Urgency.NOW && uplink.paceMs() == 0 && uplink.isOnLongLink()) {
+    if (judged == Urgency.NOW && uplink.paceMs() == 0 && uplink.hasOnlyLongLinks()) {
       // The hint that this event may earn takes a round trip, and the next pieces cannot wait.
       eagerUntilMs = Math.max(eagerUntilMs, event.timeMs() + uplink.roundTripMs() * 3 / 2);
     }

@@ -7,6 +7,8 @@ import java.util.Map;
 import jigsaw.core.log.Event;
 import jigsaw.wire.agent.ToAgent;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stay waits for a hint only while one would come in time. All times are simulated. */
 class EaseTest {
@@ -52,6 +54,18 @@ class EaseTest {
     tell(new ToAgent.Hint(0, Map.of(0, stay.timeMs())));
     rig.idle(1500);
     assertThat(rig.squad.arrivalOf(stay.seq()).frame().urgent()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHintForFarAgentsCallsForNothingOnAShortLink(boolean far) {
+    rig.robot.radio().delay(far ? 40_000 : 100, 0);
+    easedStay();
+    tell(new ToAgent.Hint(0, Map.of(), 1));
+    rig.idle(100);
+    Event next = rig.step();
+    rig.idle(1500);
+    assertThat(rig.squad.arrivalOf(next.seq()).frame().urgent()).isEqualTo(far);
   }
 
   @Test

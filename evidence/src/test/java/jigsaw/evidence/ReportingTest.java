@@ -105,6 +105,7 @@ class ReportingTest {
     world.runFor(200);
     shard.full = new HotPlaces(Set.of(HotPlaces.key(0, 0)));
     cluster.await(() -> slow.hotRules == 1, 200);
+    assertThat(slow.hint.forLinks(false).isNone()).isTrue();
     world.runFor(600);
     assertThat(quick.hotRules).isZero();
   }

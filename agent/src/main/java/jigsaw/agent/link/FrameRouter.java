@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FrameRouter {
   /** From this round trip on, waiting to find that an urgent frame was lost takes too long. */
-  private static final long LONG_LINK_MS = 20;
+  static final long LONG_LINK_MS = 20;
 
   /**
    * From this round trip on, a piece that waited for a hint could leave later than the 250 ms after
@@ -101,14 +101,18 @@ final class FrameRouter {
    */
   long easedRules() {
     ReplicaLink active = links.active();
-    if (active != null && active.health().answers()) {
-      for (ReplicaLink link : links.open()) {
-        if (link.detector.roundTripMs() < SLOWEST_EASED_MS) {
-          return active.easedRules();
-        }
+    return active != null && active.health().answers() && hasLinkUnder(SLOWEST_EASED_MS)
+        ? active.easedRules()
+        : 0;
+  }
+
+  boolean hasLinkUnder(long roundTripMs) {
+    for (ReplicaLink link : links.open()) {
+      if (link.detector.roundTripMs() < roundTripMs) {
+        return true;
       }
     }
-    return 0;
+    return false;
   }
 
   private void sendUrgent(ReplicaLink active, EntryRanges items, long nowMs) {

@@ -217,8 +217,9 @@ public final class Uplink {
     return link == null ? 0 : link.detector.roundTripMs();
   }
 
-  public boolean isOnLongLink() {
-    return router.isOnLongLink();
+  /** Whether a hint would be long on its way. One slow pong shows only a busy node. */
+  public boolean hasOnlyLongLinks() {
+    return router.isOnLongLink() && !router.hasLinkUnder(FrameRouter.LONG_LINK_MS);
   }
 
   /** Whether some item has been neither acknowledged nor rejected for good. */
@@ -353,6 +354,7 @@ public final class Uplink {
     for (ReplicaLink link : links.open()) {
       hinted = link.health() == Health.FAILED ? hinted : hinted.union(link.hint());
     }
+    hinted = hinted.forLinks(hasOnlyLongLinks());
     if (!hinted.equals(hint)) {
       router.onHint(hinted, hint, Alarm.nowMs(loop));
       hint = hinted;

@@ -381,7 +381,7 @@ public final class Session {
     if (!agent.squad.isDropped()) {
       HintMap hints = reports.hintedPlaces.forLink(leastDelayMs > SLOW_LINK_MS);
       ToAgent.Hint hint = agent.squad.positions.hintFor(agent.index, hints);
-      if (version < FromAgent.VERSION && !hint.demands().isEmpty()) {
+      if (version < FromAgent.VERSION && !hint.isPlain()) {
         hint = new ToAgent.Hint(hint.rules());
       }
       if (!hint.equals(toldHint)) {

@@ -39,7 +39,8 @@ public final class HintedPlaces {
 
   /**
    * Where a hint is long on its way, there is no time to ask for the piece that is needed. Such an
-   * agent is asked for every piece, and already when its cell is full.
+   * agent is asked for every piece, and already when its cell is full. A late source or a busy
+   * node makes a link seem slow too, so the agent has the last word.
    */
   public HintMap forLink(boolean slow) {
     return slow ? forSlowLinks : forQuickLinks;
@@ -100,8 +101,8 @@ public final class HintedPlaces {
     if (behind) {
       told = told.only(place -> raisedMs.getOrDefault(place, nowMs) > nowMs - ANSWERED_MS);
     }
-    forQuickLinks = new HintMap(rulebook.get(), told);
+    forQuickLinks = new HintMap(rulebook.get(), told, HotPlaces.NONE);
     HotPlaces streamed = behind ? told.places() : told.places().union(full);
-    forSlowLinks = new HintMap(rulebook.get(), Demands.everyPieceOf(streamed));
+    forSlowLinks = new HintMap(rulebook.get(), told, streamed);
   }
 }

@@ -24,10 +24,11 @@ public final class HintMap {
   /** For each place in turn: south, north, west and east. */
   private final double[] bounds;
 
-  public HintMap(Rulebook rulebook, Demands demands) {
+  /** The {@code far} places demand every piece of an agent that finds its links long. */
+  public HintMap(Rulebook rulebook, Demands demands, HotPlaces far) {
     this(
-        demands.byPlace().keySet().stream()
-            .map(key -> placeOf(rulebook, key, demands.of(key)))
+        demands.places().union(far).keys().stream()
+            .map(key -> placeOf(rulebook, key, demands.of(key), far.keys().contains(key)))
             .toList());
   }
 
@@ -43,11 +44,14 @@ public final class HintMap {
     }
   }
 
-  private static Place placeOf(Rulebook rulebook, long key, long demand) {
+  private static Place placeOf(Rulebook rulebook, long key, long demand, boolean far) {
     int rule = HotPlaces.ruleOf(key);
+    Map<Integer, Long> lesser = demand == Outlook.NO_DEMAND ? Map.of() : Map.of(rule, demand);
     return new Place(
         rulebook.shape(rule, HotPlaces.placeOf(key)),
-        demand == Outlook.EVERY_PIECE ? new Hint(1L << rule) : new Hint(0, Map.of(rule, demand)));
+        demand == Outlook.EVERY_PIECE
+            ? new Hint(1L << rule)
+            : new Hint(0, lesser, far ? 1L << rule : 0));
   }
 
   Hint at(int latE7, int lonE7) {

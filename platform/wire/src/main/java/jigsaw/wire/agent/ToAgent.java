@@ -212,23 +212,38 @@ public sealed interface ToAgent {
    * Says which rules are near their limit where this agent is. A link starts with none.
    *
    * @param hotRules a bit for each rule whose every piece is urgent, by its index in the mission
-   * @param demands by rule, what a place demands that needs less. They go only to an agent whose
-   *     Hello offered version 7
+   * @param demands by rule, what a place demands that needs less
+   * @param farRules the same as {@code hotRules}, but only for an agent that finds its links long.
+   *     These and the demands go only to an agent whose Hello offered version 7
    */
-  record Hint(long hotRules, Map<Integer, Long> demands) implements ToAgent {
+  record Hint(long hotRules, Map<Integer, Long> demands, long farRules) implements ToAgent {
     public static final Hint NONE = new Hint(0);
 
     public Hint(long hotRules) {
       this(hotRules, Map.of());
     }
 
-    public boolean isNone() {
-      return hotRules == 0 && demands.isEmpty();
+    public Hint(long hotRules, Map<Integer, Long> demands) {
+      this(hotRules, demands, 0);
     }
 
-    /** A bit for each rule that it names in either way. */
+    /** What it asks of an agent whose links are long, or of one that has a short link. */
+    public Hint forLinks(boolean allLong) {
+      return farRules == 0 ? this : new Hint(hotRules | (allLong ? farRules : 0), demands);
+    }
+
+    /** Whether an agent of any version can read it. */
+    public boolean isPlain() {
+      return demands.isEmpty() && farRules == 0;
+    }
+
+    public boolean isNone() {
+      return hotRules == 0 && isPlain();
+    }
+
+    /** A bit for each rule that it names in any way. */
     public long rules() {
-      long rules = hotRules;
+      long rules = hotRules | farRules;
       for (int rule : demands.keySet()) {
         rules |= 1L << rule;
       }
@@ -242,15 +257,15 @@ public sealed interface ToAgent {
       }
       Map<Integer, Long> both = new HashMap<>(demands);
       other.demands.forEach((rule, demand) -> both.merge(rule, demand, Math::max));
-      return new Hint(hotRules | other.hotRules, both);
+      return new Hint(hotRules | other.hotRules, both, farRules | other.farRules);
     }
 
     @Override
     public byte[] encode() {
       ByteWriter out =
-          new ByteWriter(32).u8(demands.isEmpty() ? HINT : DEMANDING_HINT).varint(hotRules);
-      if (!demands.isEmpty()) {
-        out.list(
+          new ByteWriter(32).u8(isPlain() ? HINT : DEMANDING_HINT).varint(hotRules);
+      if (!isPlain()) {
+        out.varint(farRules).list(
             new TreeMap<>(demands).entrySet(),
             (demand, to) -> to.varint(demand.getKey()).varint(demand.getValue()));
       }
@@ -259,11 +274,12 @@ public sealed interface ToAgent {
 
     private static Hint readWithDemands(ByteReader in) {
       long hotRules = in.varint();
+      long farRules = in.varint();
       Map<Integer, Long> demands = new HashMap<>();
       for (int left = in.count(); left > 0; left--) {
         demands.put(in.index(), in.varint());
       }
-      return new Hint(hotRules, demands);
+      return new Hint(hotRules, demands, farRules);
     }
   }
 

@@ -124,7 +124,9 @@ final class Batcher {
     }
   }
 
-  /** A routine batch that only waits for its sync counts as sent, but may be what a hint demands. */
+  /**
+   * A routine batch that only waits for its sync counts as sent, but may be what a hint demands.
+   */
   void hurryUnsynced() {
     if (isRoutineWaiting()) {
       flush(true);

@@ -39,8 +39,8 @@ public final class HintedPlaces {
 
   /**
    * Where a hint is long on its way, there is no time to ask for the piece that is needed. Such an
-   * agent is asked for every piece, and already when its cell is full. A late source or a busy
-   * node makes a link seem slow too, so the agent has the last word.
+   * agent is asked for every piece, and already when its cell is full. A late source or a busy node
+   * makes a link seem slow too, so the agent has the last word.
    */
   public HintMap forLink(boolean slow) {
     return slow ? forSlowLinks : forQuickLinks;

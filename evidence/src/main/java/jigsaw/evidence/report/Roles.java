@@ -47,6 +47,7 @@ public final class Roles {
   private final Reports reports;
   private final PeerChannels channels;
   private final Map<Peer, PeerHealth> healths = new LinkedHashMap<>();
+  private final ReturnPace returnPace = new ReturnPace();
   private final RecentPeak syncWaits = new RecentPeak(500);
   private final RecentPeak ownDelays = new RecentPeak(4000);
   private final RecentPeak lags = new RecentPeak(2000);
@@ -212,15 +213,16 @@ public final class Roles {
           && healthOf(peer).isHealthySince(stripe.nowMs() - PROBATION_MS)) {
         leaveTo(peer, squad);
       }
-    } else if (squad.isPrimary() && squad.isWhole() && isSettled()) {
+    } else if (squad.isPrimary() && squad.isWhole() && hasRoomForSquad()) {
       folds.startBesidePeer(squad);
       hasNews = true;
     }
   }
 
-  /** A node that has just started stalls for a while, and more work would prolong that. */
-  private boolean isSettled() {
-    return syncWaitMs <= PeerHealth.SLOW_SYNC_MS && ownDelayMs < Timings.SILENT_MS;
+  private boolean hasRoomForSquad() {
+    long own = replicas.squads().stream().filter(SquadReplica::isPrimary).count();
+    return syncWaitMs <= PeerHealth.SLOW_SYNC_MS
+        && returnPace.takes(stripe.nowMs(), Math.max(ownDelayMs, lagMs), own);
   }
 
   private void activate(SquadReplica squad) {

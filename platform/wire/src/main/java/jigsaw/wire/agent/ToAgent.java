@@ -262,12 +262,12 @@ public sealed interface ToAgent {
 
     @Override
     public byte[] encode() {
-      ByteWriter out =
-          new ByteWriter(32).u8(isPlain() ? HINT : DEMANDING_HINT).varint(hotRules);
+      ByteWriter out = new ByteWriter(32).u8(isPlain() ? HINT : DEMANDING_HINT).varint(hotRules);
       if (!isPlain()) {
-        out.varint(farRules).list(
-            new TreeMap<>(demands).entrySet(),
-            (demand, to) -> to.varint(demand.getKey()).varint(demand.getValue()));
+        out.varint(farRules)
+            .list(
+                new TreeMap<>(demands).entrySet(),
+                (demand, to) -> to.varint(demand.getKey()).varint(demand.getValue()));
       }
       return out.toBytes();
     }

@@ -61,3 +61,6 @@ So a crowd that forms within one reporting period before a window's end waits fo
 
 The generator now gives every agent that sign at the window's very end. With that, a crowd that formed 13 ms before an end (3,000 agents, seed 119, busy cores) still waited 27 ms, of which 16 passed before the markers left.
 They were signed on the agent's background thread, which gives way to all others. An agent in a crowd now signs on its loop.
+
+**That has not been shown to cure it.** On a machine that was overloaded by then, the same crowd waited 32 and 53 ms. In the first run 11 ms passed before the markers left, 7 in checking and copying them, 7 in the commit and 5 in the feed.
+Nothing waits for a timer any more, but each step runs in the window's first milliseconds, beside the generator's signs of life and the standing Violations. It needs a run on a quiet machine.

@@ -11,13 +11,13 @@ import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
 import jigsaw.core.report.Breach;
 import jigsaw.core.report.Coverage;
+import jigsaw.core.report.Demands;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.Report;
 import jigsaw.core.report.ReportOutbox;
-import jigsaw.core.rule.Outlook;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.AgentSpec;
@@ -233,7 +233,7 @@ class ContinuationTest implements FoldSink, EventSource {
 
     decider.decide(Field.START_MS + 12_999);
     long demand = decider.hints().demands().of(HotPlaces.key(ZONES, 0));
-    assertThat(demand).isEqualTo(spare == 0 ? Outlook.SQUADS_ONLY : Outlook.NO_DEMAND);
+    assertThat(demand).isEqualTo(spare == 0 ? Demands.SQUADS_ONLY : Demands.NO_DEMAND);
   }
 
   @Test
@@ -241,9 +241,9 @@ class ContinuationTest implements FoldSink, EventSource {
     emit(1000, 30_000);
     long zone = HotPlaces.key(ZONES, 0);
     decider.decide(Field.START_MS + 1000);
-    assertThat(decider.hints().demands().of(zone)).isEqualTo(Outlook.SQUADS_ONLY);
+    assertThat(decider.hints().demands().of(zone)).isEqualTo(Demands.SQUADS_ONLY);
     decider.decide(Field.START_MS + 15_000);
-    assertThat(decider.hints().demands().of(zone)).isEqualTo(Outlook.NO_DEMAND);
+    assertThat(decider.hints().demands().of(zone)).isEqualTo(Demands.NO_DEMAND);
   }
 
   @Test

@@ -11,9 +11,9 @@ import java.util.stream.IntStream;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventSource;
+import jigsaw.core.report.Demands;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.ReportOutbox;
-import jigsaw.core.rule.Outlook;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.rule.Urgency;
 import jigsaw.core.sample.Field;
@@ -234,10 +234,10 @@ class LeewayTest implements EventSource {
       decider.accept(1, outbox.take(Integer.MAX_VALUE));
       decider.decide(Field.START_MS + afterMs);
       long demand = decider.hints().demands().ofAgents().of(HotPlaces.key(ZONES, 0));
-      whileHot += demand == Outlook.NO_DEMAND ? 0 : 1;
+      whileHot += demand == Demands.NO_DEMAND ? 0 : 1;
       urgent += urgency == Urgency.NOW ? 1 : 0;
       for (Robot each : robots) {
-        boolean all = demand == Outlook.EVERY_PIECE;
+        boolean all = demand == Demands.EVERY_PIECE;
         boolean calledFor = each.monitor.setHotRules(all ? 1 << ZONES : 0);
         calledFor |= each.monitor.setDemands(all ? Map.of() : Map.of(ZONES, demand));
         if (!each.held.isEmpty() && (calledFor || dueMs[each.index] <= afterMs)) {

@@ -6,6 +6,7 @@ import jigsaw.core.log.EventType;
 import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.log.RecoveredSpan;
+import jigsaw.core.report.Demands;
 import jigsaw.core.rule.BatchLeeway;
 import jigsaw.core.rule.Outlook;
 import jigsaw.core.rule.Rulebook;
@@ -132,7 +133,7 @@ public final class AgentMonitor {
     demands = byRule;
     boolean calledFor = false;
     for (int rule = 0; rule < leeways.length; rule++) {
-      calledFor |= leeways[rule].meet(byRule.getOrDefault(rule, Outlook.NO_DEMAND));
+      calledFor |= leeways[rule].meet(byRule.getOrDefault(rule, Demands.NO_DEMAND));
     }
     return calledFor;
   }

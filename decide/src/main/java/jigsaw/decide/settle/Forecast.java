@@ -1,6 +1,7 @@
 package jigsaw.decide.settle;
 
 import java.util.List;
+import jigsaw.core.report.Demands;
 import jigsaw.core.rule.Outlook;
 import jigsaw.core.rule.PlaceState;
 
@@ -12,5 +13,5 @@ import jigsaw.core.rule.PlaceState;
  * @param findings of the windows that they would break
  */
 public record Forecast(long demand, List<PlaceState.Finding> findings) {
-  public static final Forecast NOTHING = new Forecast(Outlook.NO_DEMAND, List.of());
+  public static final Forecast NOTHING = new Forecast(Demands.NO_DEMAND, List.of());
 }

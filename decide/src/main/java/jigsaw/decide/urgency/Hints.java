@@ -135,18 +135,18 @@ public final class Hints {
   /** What the place needs for those windows. One with too many agents asks nothing of them. */
   private long demandOf(int number, Outlook place, RangeSet windows, long nowMs) {
     if (crowded.get(number)) {
-      return Outlook.SQUADS_ONLY;
+      return Demands.SQUADS_ONLY;
     }
-    long demand = Outlook.NO_DEMAND;
+    long demand = Demands.NO_DEMAND;
     for (long window = windows.nextPresent(0);
         window != Long.MAX_VALUE;
         window = windows.nextPresent(window + 1)) {
       long atMs = Math.clamp(nowMs, mission.startOf(window), mission.endOf(window) - 1);
       demand = Math.max(demand, place.demand(nowMs, atMs));
     }
-    if (demand > Outlook.SQUADS_ONLY && isCrowded(place.activeSquads(nowMs))) {
+    if (demand > Demands.SQUADS_ONLY && isCrowded(place.activeSquads(nowMs))) {
       crowded.set(number);
-      return Outlook.SQUADS_ONLY;
+      return Demands.SQUADS_ONLY;
     }
     return demand;
   }
@@ -190,7 +190,7 @@ public final class Hints {
         continue;
       }
       long demand = demandOf(i, outlookOf(placeDecider), open, nowMs);
-      if (demand != Outlook.NO_DEMAND) {
+      if (demand != Demands.NO_DEMAND) {
         demands.put(placeDecider.hotKey(), demand);
       } else if (open.contains(mission.windowOf(nowMs))) {
         maybeHot.clear(i);

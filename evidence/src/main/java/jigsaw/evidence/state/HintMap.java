@@ -6,7 +6,6 @@ import jigsaw.core.geo.Box;
 import jigsaw.core.geo.Shape;
 import jigsaw.core.report.Demands;
 import jigsaw.core.report.HotPlaces;
-import jigsaw.core.rule.Outlook;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.wire.agent.ToAgent.Hint;
 
@@ -46,10 +45,10 @@ public final class HintMap {
 
   private static Place placeOf(Rulebook rulebook, long key, long demand, boolean far) {
     int rule = HotPlaces.ruleOf(key);
-    Map<Integer, Long> lesser = demand == Outlook.NO_DEMAND ? Map.of() : Map.of(rule, demand);
+    Map<Integer, Long> lesser = demand == Demands.NO_DEMAND ? Map.of() : Map.of(rule, demand);
     return new Place(
         rulebook.shape(rule, HotPlaces.placeOf(key)),
-        demand == Outlook.EVERY_PIECE
+        demand == Demands.EVERY_PIECE
             ? new Hint(1L << rule)
             : new Hint(0, lesser, far ? 1L << rule : 0));
   }

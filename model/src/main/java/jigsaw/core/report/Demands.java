@@ -6,20 +6,28 @@ import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.rule.Outlook;
 
 /**
- * The places that are near their limit, each with what it {@linkplain Outlook#demand demands}. Like
- * any hint, this changes no verdict.
+ * The places that are near their limit, each with what it demands of its agents. Like any hint,
+ * this changes no verdict.
  *
  * @param byPlace by {@link HotPlaces#key}
  */
 public record Demands(Map<Long, Long> byPlace) {
+  /** The demand of a place that is far from its limit. */
+  public static final long NO_DEMAND = 0;
+
+  /** The demand that squads hold none of the place's facts back. Agents do not hear of it. */
+  public static final long SQUADS_ONLY = 1;
+
+  /** The demand that agents send each piece at once. */
+  public static final long EVERY_PIECE = Long.MAX_VALUE;
+
   public static final Demands NONE = new Demands(Map.of());
 
   public static Demands everyPieceOf(HotPlaces places) {
     Map<Long, Long> all = new HashMap<>();
-    places.keys().forEach(place -> all.put(place, Outlook.EVERY_PIECE));
+    places.keys().forEach(place -> all.put(place, EVERY_PIECE));
     return new Demands(all);
   }
 
@@ -30,11 +38,11 @@ public record Demands(Map<Long, Long> byPlace) {
 
   /** The same without the places that ask nothing of their agents. */
   public Demands ofAgents() {
-    return only(place -> of(place) > Outlook.SQUADS_ONLY);
+    return only(place -> of(place) > SQUADS_ONLY);
   }
 
   public long of(long place) {
-    return byPlace.getOrDefault(place, Outlook.NO_DEMAND);
+    return byPlace.getOrDefault(place, NO_DEMAND);
   }
 
   /** The greater demand for each place. */
@@ -62,7 +70,7 @@ public record Demands(Map<Long, Long> byPlace) {
   public void write(ByteWriter out) {
     ofAgents().places().write(out);
     out.list(
-        new TreeMap<>(only(place -> of(place) != Outlook.EVERY_PIECE).byPlace).entrySet(),
+        new TreeMap<>(only(place -> of(place) != EVERY_PIECE).byPlace).entrySet(),
         (lesser, to) ->
             to.varint(HotPlaces.ruleOf(lesser.getKey()))
                 .varint(HotPlaces.placeOf(lesser.getKey()))
@@ -73,8 +81,7 @@ public record Demands(Map<Long, Long> byPlace) {
   public static Demands read(ByteReader in) {
     Map<Long, Long> byPlace = new HashMap<>(everyPieceOf(HotPlaces.read(in)).byPlace);
     for (int left = in.remaining() == 0 ? 0 : in.count(); left > 0; left--) {
-      byPlace.put(
-          HotPlaces.key(in.index(), in.index()), Math.max(Outlook.SQUADS_ONLY, in.varint()));
+      byPlace.put(HotPlaces.key(in.index(), in.index()), Math.max(SQUADS_ONLY, in.varint()));
     }
     return new Demands(byPlace);
   }

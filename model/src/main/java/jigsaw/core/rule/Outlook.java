@@ -1,6 +1,7 @@
 package jigsaw.core.rule;
 
 import java.util.stream.IntStream;
+import jigsaw.core.report.Demands;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.FoldSink;
 import org.jspecify.annotations.Nullable;
@@ -9,15 +10,6 @@ import org.jspecify.annotations.Nullable;
 public interface Outlook {
   /** For a place whose pieces are urgent whenever they matter, so that a hint would add nothing. */
   Outlook NONE = _ -> false;
-
-  /** The {@link #demand} of a place that is far from its limit. */
-  long NO_DEMAND = 0;
-
-  /** The demand that squads hold none of the place's facts back. Agents do not hear of it. */
-  long SQUADS_ONLY = 1;
-
-  /** The demand that agents send each piece at once. */
-  long EVERY_PIECE = Long.MAX_VALUE;
 
   /** Whether the next few pieces could break the rule. */
   boolean nearLimit(long nowMs);
@@ -30,7 +22,7 @@ public interface Outlook {
    * @param atMs the instant nearest to the present in a window that may yet be broken
    */
   default long demand(long nowMs, long atMs) {
-    return nearLimit(nowMs) ? EVERY_PIECE : NO_DEMAND;
+    return nearLimit(nowMs) ? Demands.EVERY_PIECE : Demands.NO_DEMAND;
   }
 
   /**

@@ -5,9 +5,9 @@ import jigsaw.core.filter.Filter;
 import jigsaw.core.geo.Locator;
 import jigsaw.core.geo.Places;
 import jigsaw.core.log.Event;
+import jigsaw.core.report.Demands;
 import jigsaw.core.rule.Amounts;
 import jigsaw.core.rule.BatchLeeway;
-import jigsaw.core.rule.Outlook;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Urgency;
 
@@ -30,7 +30,7 @@ final class ZoneLeeway implements BatchLeeway {
   static final long LEAST_LOOKBACK_MS = (OLDEST_SECONDS_AGO + 2) * 1000;
 
   /** The demand that leaves a share whole. Each greater one halves it once more. */
-  static final long WHOLE_SHARE = Outlook.SQUADS_ONLY + 1;
+  static final long WHOLE_SHARE = Demands.SQUADS_ONLY + 1;
 
   /** A smaller share would seldom have room for one emission. */
   static final int MOST_HALVINGS = 3;
@@ -45,7 +45,7 @@ final class ZoneLeeway implements BatchLeeway {
   private long second;
   private long share;
   private long held;
-  private long demand = Outlook.NO_DEMAND;
+  private long demand = Demands.NO_DEMAND;
 
   ZoneLeeway(Rule rule) {
     filter = rule.filter();
@@ -57,7 +57,7 @@ final class ZoneLeeway implements BatchLeeway {
     if (!eased || (judged != Urgency.SOON && zones.length == 0)) {
       // An agent that can use no share does not pay for keeping one.
       zones = Places.NONE;
-      return judged == Urgency.SOON && demand != Outlook.NO_DEMAND ? Urgency.NOW : judged;
+      return judged == Urgency.SOON && demand != Demands.NO_DEMAND ? Urgency.NOW : judged;
     }
     int[] holding = locator.holding(event);
     if (!Arrays.equals(holding, zones)) {
@@ -72,7 +72,7 @@ final class ZoneLeeway implements BatchLeeway {
     long amount = filter.amountOf(event);
     emitted[0] = Amounts.plus(emitted[0], amount);
     held = Amounts.plus(held, amount);
-    if (demand != Outlook.NO_DEMAND) {
+    if (demand != Demands.NO_DEMAND) {
       return isOverThreshold() ? Urgency.NOW : judged;
     }
     return held <= share ? Urgency.ON_HINT : judged;

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.report.Demands;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.LaterOrders;
@@ -354,7 +355,7 @@ final class ZoneState implements PlaceState, Outlook {
     if (used >= budget || !isNear(used, second)) {
       // Were totals still held when a large emission came, asking for them would cost a round trip.
       long unseen = Amounts.plus(mostHeldBySquads(second), anticipatedBy(second + 1));
-      return isNear(Amounts.plus(used, unseen), second) ? SQUADS_ONLY : NO_DEMAND;
+      return isNear(Amounts.plus(used, unseen), second) ? Demands.SQUADS_ONLY : Demands.NO_DEMAND;
     }
     // What agents have sent in routine frames, or will before a new hint comes, is unseen too.
     long room = roomBeside(used) - rateIn(second);
@@ -364,7 +365,7 @@ final class ZoneState implements PlaceState, Outlook {
         return ZoneLeeway.WHOLE_SHARE + halvings;
       }
     }
-    return EVERY_PIECE;
+    return Demands.EVERY_PIECE;
   }
 
   /** Whether so much more would change what it demands, or find it hot. */

@@ -30,7 +30,7 @@ final class Approaches implements Outlook {
   }
 
   /** Takes a sighting that has just been added to the traffic. */
-  void note(Sighting one) {
+  void note(HeldMovement one) {
     long untilMs = one.fromMs + 1000 + (long) (1000 * NOTICE_S);
     if (untilMs > hotUntilMs && one.fact instanceof Movement) {
       traffic.forEachWithin(
@@ -45,9 +45,9 @@ final class Approaches implements Outlook {
     }
   }
 
-  private boolean approaches(Sighting one, Sighting other) {
-    Sighting oneBefore = before(one);
-    Sighting otherBefore = before(other);
+  private boolean approaches(HeldMovement one, HeldMovement other) {
+    HeldMovement oneBefore = before(one);
+    HeldMovement otherBefore = before(other);
     double closingMps =
         oneBefore == null || otherBefore == null
             ? one.speedMps + other.speedMps
@@ -59,13 +59,13 @@ final class Approaches implements Outlook {
   }
 
   /** The same agent a second earlier, if that is known. */
-  private @Nullable Sighting before(Sighting one) {
-    Sighting before =
+  private @Nullable HeldMovement before(HeldMovement one) {
+    HeldMovement before =
         one.fact instanceof Movement movement ? traffic.of(one.agent, movement.second() - 1) : one;
     return before == null || before.spreadM < 0 ? null : before;
   }
 
-  private static double apartM(Sighting one, Sighting other) {
+  private static double apartM(HeldMovement one, HeldMovement other) {
     return Geo.distanceM(one.latE7, one.lonE7, other.latE7, other.lonE7);
   }
 }

@@ -124,7 +124,7 @@ final class Legs {
       Consumer<Movement> found) {
     for (int from = 0, to; from < events.size(); from = to) {
       to = endOfSecond(events, from);
-      Extent.Builder box = new Extent.Builder();
+      FixExtent.Builder box = new FixExtent.Builder();
       for (int i = from; i < to; i++) {
         EventView fix = events.get(i);
         long nextMs = nextMs(events, i);
@@ -133,7 +133,7 @@ final class Legs {
           box.add(fix, heightAt(place, fix), nextMs);
         }
       }
-      Extent extent = box.build();
+      FixExtent extent = box.build();
       if (extent != null) {
         found.accept(
             new Movement(

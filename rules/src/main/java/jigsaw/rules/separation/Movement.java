@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param lagMs by how much its stamps may be off, because they go by another region's time
  * @param extent the box around its ordinary fixes, if it has any
  * @param details the fixes in that box, as far as the shard has asked for them
- * @param answered the {@linkplain Extent#steps steps} of which {@code details} has all that matters
+ * @param answered the {@linkplain FixExtent#steps steps} of which {@code details} has all that
+ *     matters
  * @param expired the steps that were asked for, and are no longer stored
  * @param stated the few legs that no request could find again: those of late records, and those
  *     that reach the end of a window or a gap in the fixes
@@ -28,7 +29,7 @@ record Movement(
     int agent,
     long second,
     long lagMs,
-    @Nullable Extent extent,
+    @Nullable FixExtent extent,
     List<Leg> details,
     RangeSet answered,
     RangeSet expired,
@@ -212,7 +213,7 @@ record Movement(
         columns.source.readIndex(in),
         columns.second.read(in),
         (parts & HAS_LAG) != 0 ? in.varint() : 0,
-        (parts & HAS_EXTENT) != 0 ? Extent.read(columns, in) : null,
+        (parts & HAS_EXTENT) != 0 ? FixExtent.read(columns, in) : null,
         hasDetails ? in.list(from -> Leg.read(columns, from)) : List.of(),
         hasDetails ? RangeSet.read(in) : NO_STEPS,
         hasDetails ? RangeSet.read(in) : NO_STEPS,

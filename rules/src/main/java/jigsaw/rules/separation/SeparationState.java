@@ -61,7 +61,7 @@ final class SeparationState implements PlaceState {
   @Override
   public void merge(Fact any, Span changed) {
     Fact fact = Near.unwrapped(any);
-    Sighting held = traffic.held(fact);
+    HeldMovement held = traffic.held(fact);
     Fact merged = held == null ? fact : held.fact.merge(fact);
     if (held != null && merged.equals(held.fact)) {
       return;
@@ -73,7 +73,7 @@ final class SeparationState implements PlaceState {
                 && was.off().equals(((Parking) merged).off())
             ? was.stays().getFirst().provedToMs() - 1
             : merged.fromMs();
-    Sighting added = traffic.put(merged, sinceMs);
+    HeldMovement added = traffic.put(merged, sinceMs);
     approaches.note(added);
     changed.accept(
         sinceMs,
@@ -83,7 +83,7 @@ final class SeparationState implements PlaceState {
   @Override
   public boolean knows(Fact any) {
     Fact fact = Near.unwrapped(any);
-    Sighting held = traffic.held(fact);
+    HeldMovement held = traffic.held(fact);
     return held != null && held.fact.merge(fact).equals(held.fact);
   }
 
@@ -91,7 +91,7 @@ final class SeparationState implements PlaceState {
   public @Nullable Finding judge(long window) {
     PairTest test = new PairTest(rule, place, spacing, window);
     List<EventRange> proof = new ArrayList<>(0);
-    Set<Sighting> wanted = new LinkedHashSet<>();
+    Set<HeldMovement> wanted = new LinkedHashSet<>();
     boolean broken =
         traffic.anyPair(
             rule.mission().startOf(window) - SeparationType.PAIRED_MS,
@@ -108,11 +108,11 @@ final class SeparationState implements PlaceState {
   }
 
   private static boolean findProof(
-      Sighting one, Sighting other, PairTest test, List<EventRange> proof) {
+      HeldMovement one, HeldMovement other, PairTest test, List<EventRange> proof) {
     return one.hasFixes()
         && other.hasFixes()
-        && CloseCalls.anyMatch(one.roughly(), other.roughly(), test::mayProve)
-        && CloseCalls.anyMatch(
+        && TooCloseWindows.anyMatch(one.roughly(), other.roughly(), test::mayProve)
+        && TooCloseWindows.anyMatch(
             one.proved(),
             other.proved(),
             (first, second) ->
@@ -121,10 +121,10 @@ final class SeparationState implements PlaceState {
   }
 
   private static void wantIfClose(
-      Sighting one, Sighting other, PairTest test, Set<Sighting> wanted) {
+      HeldMovement one, HeldMovement other, PairTest test, Set<HeldMovement> wanted) {
     if (one.lacksDetails && !wanted.contains(one)) {
       List<Whereabouts> box = List.of(Objects.requireNonNull(one.box()));
-      if (CloseCalls.anyMatch(box, other.roughly(), test::isClose)) {
+      if (TooCloseWindows.anyMatch(box, other.roughly(), test::isClose)) {
         wanted.add(one);
       }
     }
@@ -133,12 +133,12 @@ final class SeparationState implements PlaceState {
   /**
    * Each squad has its own share, so one that cannot be reached keeps no other from being asked.
    */
-  private EventRequest requestFor(long window, Set<Sighting> wanted) {
+  private EventRequest requestFor(long window, Set<HeldMovement> wanted) {
     Map<Integer, Integer> askedBySquad = new TreeMap<>();
     List<EventRange> events = new ArrayList<>();
     long fromMs = Mission.NO_END;
     long toMs = 0;
-    for (Sighting one : wanted) {
+    for (HeldMovement one : wanted) {
       int squad = summary().squadOf(one.agent);
       if (askedBySquad.merge(squad, 1, Integer::sum) <= MOST_ASKED_OF_A_SQUAD) {
         Movement movement = (Movement) one.fact;
@@ -146,7 +146,7 @@ final class SeparationState implements PlaceState {
         for (int i = 0; i < steps.rangeCount(); i++) {
           events.add(new EventRange(one.agent, steps.first(i) / 2, (steps.last(i) + 1) / 2));
         }
-        Extent box = Objects.requireNonNull(movement.extent());
+        FixExtent box = Objects.requireNonNull(movement.extent());
         fromMs = Math.min(fromMs, box.firstMs());
         toMs = Math.max(toMs, box.untilMs() + 1);
       }
@@ -161,8 +161,8 @@ final class SeparationState implements PlaceState {
   }
 
   @Override
-  public CloseCalls nearMisses() {
-    return new CloseCalls(rule, place, spacing, traffic);
+  public TooCloseWindows nearMisses() {
+    return new TooCloseWindows(rule, place, spacing, traffic);
   }
 
   @Override
@@ -185,12 +185,12 @@ final class SeparationState implements PlaceState {
   public @Nullable PlaceState preview(List<Fact> unmerged, long nowMs) {
     SeparationState ahead = new SeparationState(rule, place);
     for (Fact fact : unmerged) {
-      Sighting held = ahead.traffic.held(fact);
+      HeldMovement held = ahead.traffic.held(fact);
       held = held != null ? held : traffic.held(fact);
       ahead.traffic.put(held == null ? fact : held.fact.merge(fact), fact.fromMs());
     }
     boolean[] anyNear = {false};
-    for (Sighting one :
+    for (HeldMovement one :
         ahead.traffic.during(nowMs - PREVIEW_MS - SeparationType.PAIRED_MS, Mission.NO_END)) {
       anyNear[0] |= one.hasNeighbour;
       traffic.forEachWithin(
@@ -210,7 +210,7 @@ final class SeparationState implements PlaceState {
 
   @Override
   public void findPromisesSettledBy(Fact fact, Span ended, Span proved) {
-    Sighting held = fact instanceof Parking ? traffic.held(fact) : null;
+    HeldMovement held = fact instanceof Parking ? traffic.held(fact) : null;
     if (fact instanceof Parking news && held != null) {
       ((Parking) held.fact)
           .stays()
@@ -248,7 +248,7 @@ final class SeparationState implements PlaceState {
   }
 
   private void changeParked(UnaryOperator<Parking> change) {
-    for (Sighting one : List.copyOf(traffic.parked())) {
+    for (HeldMovement one : List.copyOf(traffic.parked())) {
       Parking changed = change.apply((Parking) one.fact);
       if (!changed.equals(one.fact)) {
         traffic.putUncompared(changed);
@@ -271,7 +271,7 @@ final class SeparationState implements PlaceState {
 
   @Override
   public void forEachEarlierPiece(long timeMs, EarlierPieces pieces) {
-    for (Sighting one : traffic.parked()) {
+    for (HeldMovement one : traffic.parked()) {
       for (Stay stay : one.fromMs < timeMs ? one.stays() : List.<Stay>of()) {
         pieces.accept(
             new EventRange(one.agent, stay.firstSeq(), stay.lastSeq()),

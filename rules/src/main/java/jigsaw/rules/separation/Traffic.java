@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** All the sightings in one place, and which of them have a neighbour. */
 final class Traffic {
-  private static final Comparator<Sighting> IN_TIME =
-      Comparator.<Sighting>comparingLong(one -> one.fromMs)
+  private static final Comparator<HeldMovement> IN_TIME =
+      Comparator.<HeldMovement>comparingLong(one -> one.fromMs)
           .thenComparingLong(one -> one.fact.key());
 
   private final double groundM;
@@ -26,10 +26,10 @@ final class Traffic {
   private Mission mission;
 
   /** The movements of each second, in the order of their agents. */
-  private final SortedLongMap<List<Sighting>> seconds = new SortedLongMap<>();
+  private final SortedLongMap<List<HeldMovement>> seconds = new SortedLongMap<>();
 
   /** By the keys of their facts. */
-  private final NavigableMap<Long, Sighting> parked = new TreeMap<>();
+  private final NavigableMap<Long, HeldMovement> parked = new TreeMap<>();
 
   /** No movement tells of a time further than this from the start of its second. */
   private long longestMs = 1000;
@@ -42,25 +42,25 @@ final class Traffic {
 
   /** The speeds in the roster may have changed, and with them who comes near whom. */
   void follow(Mission next) {
-    List<Sighting> all = during(0, Mission.NO_END);
+    List<HeldMovement> all = during(0, Mission.NO_END);
     mission = next;
     all.forEach(one -> putUncompared(one.fact));
   }
 
   /** What it holds under the fact's key. */
-  @Nullable Sighting held(Fact fact) {
+  @Nullable HeldMovement held(Fact fact) {
     return fact instanceof Movement movement
         ? of(movement.agent(), movement.second())
         : parked.get(fact.key());
   }
 
-  @Nullable Sighting of(int agent, long second) {
-    List<Sighting> all = seconds.get(second);
+  @Nullable HeldMovement of(int agent, long second) {
+    List<HeldMovement> all = seconds.get(second);
     int at = all == null ? -1 : indexOf(agent, all);
     return all == null || at < 0 ? null : all.get(at);
   }
 
-  private static int indexOf(int agent, List<Sighting> all) {
+  private static int indexOf(int agent, List<HeldMovement> all) {
     int low = 0;
     for (int high = all.size(); low < high; ) {
       int middle = (low + high) >>> 1;
@@ -75,13 +75,13 @@ final class Traffic {
 
   /** Holds the fact in place of any with its key, and takes it to have a neighbour. */
   void putUncompared(Fact fact) {
-    store(new Sighting(fact, mission, between)).hasNeighbour = true;
+    store(new HeldMovement(fact, mission, between)).hasNeighbour = true;
   }
 
   /** The same, but finds out. Only the time from {@code sinceMs} on is new in a parked stay. */
-  Sighting put(Fact fact, long sinceMs) {
-    Sighting before = held(fact);
-    Sighting added = store(new Sighting(fact, mission, between));
+  HeldMovement put(Fact fact, long sinceMs) {
+    HeldMovement before = held(fact);
+    HeldMovement added = store(new HeldMovement(fact, mission, between));
     added.hasNeighbour = before != null && before.hasNeighbour;
     forEachWithin(
         groundM,
@@ -94,9 +94,9 @@ final class Traffic {
     return added;
   }
 
-  private Sighting store(Sighting added) {
+  private HeldMovement store(HeldMovement added) {
     if (added.fact instanceof Movement movement) {
-      List<Sighting> all = seconds.get(movement.second());
+      List<HeldMovement> all = seconds.get(movement.second());
       all = all != null ? all : seconds.put(movement.second(), new ArrayList<>());
       int at = indexOf(added.agent, all);
       if (at >= 0) {
@@ -112,7 +112,7 @@ final class Traffic {
   }
 
   /** Gives other agents' sightings that may come so near to this one, from that time on. */
-  void forEachWithin(double metres, Sighting one, long sinceMs, Consumer<Sighting> found) {
+  void forEachWithin(double metres, HeldMovement one, long sinceMs, Consumer<HeldMovement> found) {
     forEachDuring(
         sinceMs - SeparationType.PAIRED_MS,
         one.untilMs + SeparationType.PAIRED_MS,
@@ -123,17 +123,17 @@ final class Traffic {
         });
   }
 
-  private void forEachDuring(long fromMs, long toMs, Consumer<Sighting> found) {
+  private void forEachDuring(long fromMs, long toMs, Consumer<HeldMovement> found) {
     for (int at = seconds.ceiling(Math.floorDiv(fromMs - longestMs, 1000) + 1);
         at < seconds.size() && 1000 * seconds.keyAt(at) - longestMs < toMs;
         at++) {
-      for (Sighting one : seconds.valueAt(at)) {
+      for (HeldMovement one : seconds.valueAt(at)) {
         if (one.fromMs < toMs && fromMs < one.untilMs) {
           found.accept(one);
         }
       }
     }
-    for (Sighting one : parked.values()) {
+    for (HeldMovement one : parked.values()) {
       if (one.fromMs < toMs && fromMs < one.untilMs) {
         found.accept(one);
       }
@@ -141,8 +141,8 @@ final class Traffic {
   }
 
   /** Those that tell of some time in {@code [fromMs, toMs)}. */
-  List<Sighting> during(long fromMs, long toMs) {
-    List<Sighting> found = new ArrayList<>();
+  List<HeldMovement> during(long fromMs, long toMs) {
+    List<HeldMovement> found = new ArrayList<>();
     forEachDuring(fromMs, toMs, found::add);
     return found;
   }
@@ -151,8 +151,8 @@ final class Traffic {
    * Tries each two sightings that may come near each other in that time, always in the same order,
    * until {@code isEnough} says so.
    */
-  boolean anyPair(long fromMs, long toMs, BiPredicate<Sighting, Sighting> isEnough) {
-    List<Sighting> all = new ArrayList<>(0);
+  boolean anyPair(long fromMs, long toMs, BiPredicate<HeldMovement, HeldMovement> isEnough) {
+    List<HeldMovement> all = new ArrayList<>(0);
     forEachDuring(
         fromMs,
         toMs,
@@ -163,7 +163,7 @@ final class Traffic {
         });
     all.sort(IN_TIME);
     for (int i = 0; i < all.size(); i++) {
-      Sighting one = all.get(i);
+      HeldMovement one = all.get(i);
       for (int j = i + 1;
           j < all.size() && all.get(j).fromMs < one.untilMs + SeparationType.PAIRED_MS;
           j++) {
@@ -175,7 +175,7 @@ final class Traffic {
     return false;
   }
 
-  Collection<Sighting> parked() {
+  Collection<HeldMovement> parked() {
     return parked.values();
   }
 
@@ -185,7 +185,7 @@ final class Traffic {
     for (int at = seconds.ceiling(Math.floorDiv(timeMs - longestMs, 1000) + 1);
         at < seconds.size() && 1000 * seconds.keyAt(at) - longestMs < firstMs;
         at++) {
-      for (Sighting one : seconds.valueAt(at)) {
+      for (HeldMovement one : seconds.valueAt(at)) {
         firstMs = timeMs < one.untilMs ? Math.min(firstMs, one.fromMs) : firstMs;
       }
     }
@@ -199,7 +199,7 @@ final class Traffic {
     for (int at = seconds.floor(piece.fromMs() / 1000);
         at >= 0 && seconds.keyAt(at) >= oldestMs / 1000;
         at--) {
-      Sighting own = of(piece.agent(), seconds.keyAt(at));
+      HeldMovement own = of(piece.agent(), seconds.keyAt(at));
       for (Leg leg : own == null ? List.<Leg>of() : ((Movement) own.fact).stated().reversed()) {
         if (leg.lastKnown()
             && leg.seq() <= piece.seq()
@@ -216,7 +216,7 @@ final class Traffic {
    * Drops those that begin at {@code fromMs} or later, and bear on no window from {@code toMs} on.
    */
   void forget(long fromMs, long toMs) {
-    Predicate<Sighting> isOver =
+    Predicate<HeldMovement> isOver =
         one -> one.fromMs >= fromMs && one.fact.throughMs() + SeparationType.PAIRED_MS < toMs;
     for (int at = seconds.floor(toMs / 1000); at >= 0 && seconds.keyAt(at) >= fromMs / 1000; at--) {
       seconds.valueAt(at).removeIf(isOver);

@@ -88,14 +88,14 @@ record Whereabouts(
   }
 
   /** Whatever one of the box's legs could be part of, this could too. */
-  static Whereabouts ofBox(int agent, Extent box, double speedMps, long lagMs) {
-    double lat = ((double) box.south() + box.north()) / 2 * Extent.GRID_E7;
-    double lon = ((double) box.west() + box.east()) / 2 * Extent.GRID_E7;
-    double westE7 = (double) box.west() * Extent.GRID_E7;
+  static Whereabouts ofBox(int agent, FixExtent box, double speedMps, long lagMs) {
+    double lat = ((double) box.south() + box.north()) / 2 * FixExtent.GRID_E7;
+    double lon = ((double) box.west() + box.east()) / 2 * FixExtent.GRID_E7;
+    double westE7 = (double) box.west() * FixExtent.GRID_E7;
     double cornerM =
         Math.max(
-            Geo.distanceM(lat, lon, (double) box.south() * Extent.GRID_E7, westE7),
-            Geo.distanceM(lat, lon, (double) box.north() * Extent.GRID_E7, westE7));
+            Geo.distanceM(lat, lon, (double) box.south() * FixExtent.GRID_E7, westE7),
+            Geo.distanceM(lat, lon, (double) box.north() * FixExtent.GRID_E7, westE7));
     return new Whereabouts(
         new EventRange(agent, box.steps().first(0) / 2, box.steps().max() / 2),
         lat,

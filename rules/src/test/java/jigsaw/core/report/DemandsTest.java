@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Set;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.rule.Outlook;
 import org.junit.jupiter.api.Test;
 
 class DemandsTest {
@@ -18,7 +17,7 @@ class DemandsTest {
   void aNodeThatKnowsNoDemandsReadsThePlacesWhoseAgentsAreHinted() {
     Demands demands =
         new Demands(
-            Map.of(CELL, 1234L, ZONE, Outlook.EVERY_PIECE, COOLER_ZONE, Outlook.SQUADS_ONLY));
+            Map.of(CELL, 1234L, ZONE, Demands.EVERY_PIECE, COOLER_ZONE, Demands.SQUADS_ONLY));
     ByteWriter out = new ByteWriter();
     demands.write(out);
 
@@ -31,6 +30,6 @@ class DemandsTest {
     ByteWriter out = new ByteWriter();
     new HotPlaces(Set.of(CELL)).write(out);
 
-    assertThat(Demands.read(new ByteReader(out.toBytes())).of(CELL)).isEqualTo(Outlook.EVERY_PIECE);
+    assertThat(Demands.read(new ByteReader(out.toBytes())).of(CELL)).isEqualTo(Demands.EVERY_PIECE);
   }
 }

@@ -6,9 +6,9 @@ import java.util.function.Function;
 import java.util.function.LongFunction;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.probe.RareBranch;
+import jigsaw.core.report.Demands;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
-import jigsaw.core.rule.Outlook;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.decide.Decider;
 import jigsaw.decide.region.ExportItems;
@@ -77,7 +77,7 @@ record LedShard(
 
   @Override
   public void heat(long place) {
-    notices.heat(place, Outlook.EVERY_PIECE);
+    notices.heat(place, Demands.EVERY_PIECE);
   }
 
   @Override

@@ -8,13 +8,13 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import jigsaw.core.report.Breach;
+import jigsaw.core.report.Demands;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.Near;
 import jigsaw.core.report.Report;
-import jigsaw.core.rule.Outlook;
 import jigsaw.core.rule.PlaceState;
 import jigsaw.core.spec.Mission;
 import jigsaw.decide.settle.Forecast;
@@ -130,7 +130,7 @@ final class Lookahead {
       }
       loop.worked(facts.size() / WEIGHED_PER_UNIT);
       Forecast forecast = hints.forecast(facts, nowMs);
-      if (forecast.demand() != Outlook.NO_DEMAND) {
+      if (forecast.demand() != Demands.NO_DEMAND) {
         hot.accept(place.key, forecast.demand());
       }
       for (PlaceState.Finding finding : forecast.findings()) {

@@ -20,6 +20,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Columns;
 import jigsaw.core.report.Coverage;
+import jigsaw.core.report.Demands;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.LaterOrders;
@@ -316,13 +317,13 @@ final class CellState implements PlaceState, Outlook {
   @Override
   public long demand(long nowMs, long atMs) {
     if (!nearLimit(nowMs)) {
-      return NO_DEMAND;
+      return Demands.NO_DEMAND;
     }
-    long enteredMs = SQUADS_ONLY + 1;
+    long enteredMs = Demands.SQUADS_ONLY + 1;
     for (List<Stay> stays : agents.values()) {
       enteredMs = Math.max(enteredMs, stays.getLast().fromMs());
     }
-    return rule.narrowing().narrows(cell) ? EVERY_PIECE : enteredMs;
+    return rule.narrowing().narrows(cell) ? Demands.EVERY_PIECE : enteredMs;
   }
 
   @Override

@@ -1,8 +1,8 @@
 package jigsaw.rules.shared.presence;
 
 import jigsaw.core.log.Event;
+import jigsaw.core.report.Demands;
 import jigsaw.core.rule.BatchLeeway;
-import jigsaw.core.rule.Outlook;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Urgency;
 
@@ -20,7 +20,7 @@ final class StayLeeway implements BatchLeeway {
    */
   private long firstDemandedMs;
 
-  private long demandedMs = Outlook.NO_DEMAND;
+  private long demandedMs = Demands.NO_DEMAND;
 
   /** The time of the latest event that was inside a cell or left one, and of the latest sent. */
   private long latestMs;
@@ -38,7 +38,7 @@ final class StayLeeway implements BatchLeeway {
     }
     long beforeMs = latestMs;
     latestMs = event.timeMs();
-    if (demandedMs != Outlook.NO_DEMAND && isDemandedAfter(beforeMs)) {
+    if (demandedMs != Demands.NO_DEMAND && isDemandedAfter(beforeMs)) {
       return Urgency.NOW;
     }
     boolean stays = judged == Urgency.SOON;
@@ -47,10 +47,10 @@ final class StayLeeway implements BatchLeeway {
 
   @Override
   public boolean meet(long demand) {
-    boolean unmet = demandedMs != Outlook.NO_DEMAND && latestMs < firstDemandedMs;
+    boolean unmet = demandedMs != Demands.NO_DEMAND && latestMs < firstDemandedMs;
     firstDemandedMs = unmet ? Math.min(firstDemandedMs, demand) : demand;
     demandedMs = demand;
-    return demand != Outlook.NO_DEMAND && latestMs > sentMs && isDemandedAfter(sentMs);
+    return demand != Demands.NO_DEMAND && latestMs > sentMs && isDemandedAfter(sentMs);
   }
 
   @Override

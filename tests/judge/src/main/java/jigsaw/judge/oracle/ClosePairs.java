@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Tolerance;
-import jigsaw.judge.oracle.Pairs.Point;
+import jigsaw.judge.oracle.ProvedPairs.Point;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param inTheEnd see {@link Closeness#inTheEnd}
  */
-record ClosePairs(Oracle oracle, OracleRule rule, Pairs pairs, boolean inTheEnd) {
+record ClosePairs(Oracle oracle, OracleRule rule, ProvedPairs pairs, boolean inTheEnd) {
   private static final double MEASURING_M = 0.1;
   private static final double ALLOWED_M = 10;
 
@@ -59,9 +59,9 @@ record ClosePairs(Oracle oracle, OracleRule rule, Pairs pairs, boolean inTheEnd)
     boolean[] found = {false};
     double furthestM =
         fixes.stream().mapToDouble(fix -> speedMps(fix.agent())).max().orElse(0)
-            * (double) Math.min(Pairs.PAIRED_MS, tolerance.silenceMs())
+            * (double) Math.min(ProvedPairs.PAIRED_MS, tolerance.silenceMs())
             / 1000;
-    Pairs.forEachNearPair(
+    ProvedPairs.forEachNearPair(
         fixes,
         pairs.groundM(place) + 2 * tolerance.fixM() + furthestM,
         (ones, others) ->
@@ -93,7 +93,7 @@ record ClosePairs(Oracle oracle, OracleRule rule, Pairs pairs, boolean inTheEnd)
     long sinceMs = fix.timeMs() - earlier.timeMs();
     if (sinceMs < 0
         || earlier.late()
-        || (sinceMs > Pairs.PAIRED_MS && !pairs.parks(earlier))
+        || (sinceMs > ProvedPairs.PAIRED_MS && !pairs.parks(earlier))
         || !pairs.areAPair(fix.agent(), fix.timeMs(), earlier.agent(), fix.timeMs())) {
       return false;
     }
@@ -185,9 +185,9 @@ record ClosePairs(Oracle oracle, OracleRule rule, Pairs pairs, boolean inTheEnd)
 
   private Path pathOf(int agent, long window) {
     OracleLog log = oracle.trace().log(agent);
-    long sinceMs = mission().startOf(window) - 2 * Pairs.PAIRED_MS;
+    long sinceMs = mission().startOf(window) - 2 * ProvedPairs.PAIRED_MS;
     List<Point> fixes = new ArrayList<>();
-    long longestMs = Pairs.PAIRED_MS;
+    long longestMs = ProvedPairs.PAIRED_MS;
     long nextMs = mission().endOf(window);
     int seq = oracle.markers().lastSeq(agent, window);
     for (; seq > 0 && nextMs > sinceMs; seq--) {

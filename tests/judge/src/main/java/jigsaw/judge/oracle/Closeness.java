@@ -217,7 +217,7 @@ public final class Closeness {
   }
 
   private @Nullable ClosePairs closePairs() {
-    Pairs pairs = oracle.pieces(oracle.indexOf(rule)).pairs();
+    ProvedPairs pairs = oracle.pieces(oracle.indexOf(rule)).pairs();
     return pairs == null ? null : new ClosePairs(oracle, rule, pairs, inTheEnd);
   }
 

@@ -78,7 +78,7 @@ public final class OracleRule {
 
   public static long withinMs(RuleSpec spec) {
     return switch (spec.type()) {
-      case "separation" -> Pairs.PAIRED_MS;
+      case "separation" -> ProvedPairs.PAIRED_MS;
       case "sequence" -> spec.withinMs() + 1000;
       default -> spec.withinMs();
     };

@@ -36,7 +36,7 @@ public final class Pieces {
   private final Markers markers;
   private final OracleRule rule;
   private final Map<Integer, List<Bounded>> visitsByPlace;
-  private final @Nullable Pairs pairs;
+  private final @Nullable ProvedPairs pairs;
 
   Pieces(Trace trace, Markers markers, OracleRule rule) {
     this.trace = trace;
@@ -49,11 +49,11 @@ public final class Pieces {
             .mapToObj(this::visitsOf)
             .flatMap(List::stream)
             .collect(Collectors.groupingBy(Bounded::place));
-    pairs = rule.isSeparation() ? new Pairs(trace, rule, this) : null;
+    pairs = rule.isSeparation() ? new ProvedPairs(trace, rule, this) : null;
   }
 
   /** Null unless it is a separation rule. */
-  @Nullable Pairs pairs() {
+  @Nullable ProvedPairs pairs() {
     return pairs;
   }
 

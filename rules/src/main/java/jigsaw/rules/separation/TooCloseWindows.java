@@ -18,7 +18,8 @@ import jigsaw.core.verdict.Missing;
 import jigsaw.rules.shared.presence.Stay;
 
 /** Finds the windows of one place in which two agents may have been too near. */
-record CloseCalls(Rule rule, int place, Spacing spacing, Traffic traffic) implements NearMisses {
+record TooCloseWindows(Rule rule, int place, Spacing spacing, Traffic traffic)
+    implements NearMisses {
   /** Gives what is missing for one window, by agent. */
   private interface Search {
     void find(long window, PairTest test, Map<Integer, Missing> named);
@@ -138,7 +139,7 @@ record CloseCalls(Rule rule, int place, Spacing spacing, Traffic traffic) implem
   @Override
   public RangeSet promisedWindows(long fromWindow, long toWindow) {
     RangeSet windows = new RangeSet();
-    for (Sighting one : traffic.parked()) {
+    for (HeldMovement one : traffic.parked()) {
       one.stays()
           .forEach(stay -> windows.addAll(promisedBy(stay).within(fromWindow, toWindow - 1)));
     }
@@ -172,7 +173,7 @@ record CloseCalls(Rule rule, int place, Spacing spacing, Traffic traffic) implem
                 }));
   }
 
-  private void namePromises(Sighting one, long window, Map<Integer, Missing> named) {
+  private void namePromises(HeldMovement one, long window, Map<Integer, Missing> named) {
     for (Stay stay : one.stays()) {
       if (stay.provedToMs() < rule.mission().endOf(window) && promisedBy(stay).contains(window)) {
         named.put(one.agent, stay.awaitedOf(one.agent));
@@ -180,7 +181,7 @@ record CloseCalls(Rule rule, int place, Spacing spacing, Traffic traffic) implem
     }
   }
 
-  private void forEachPair(long window, BiConsumer<Sighting, Sighting> found) {
+  private void forEachPair(long window, BiConsumer<HeldMovement, HeldMovement> found) {
     boolean _ =
         traffic.anyPair(
             rule.mission().startOf(window) - SeparationType.PAIRED_MS,
@@ -212,7 +213,7 @@ record CloseCalls(Rule rule, int place, Spacing spacing, Traffic traffic) implem
   long alikeTo(long window, List<UnplacedPiece> unplaced) {
     long sinceMs = rule.mission().startOf(window) - SeparationType.PAIRED_MS;
     long changeMs = traffic.nextMovementMs(sinceMs);
-    for (Sighting one : traffic.parked()) {
+    for (HeldMovement one : traffic.parked()) {
       for (Stay stay : one.stays()) {
         long edgeMs = firstFrom(sinceMs, stay.fromMs(), stay.provedToMs(), stay.toMs());
         changeMs = Math.min(changeMs, changeOf(one.agent, sinceMs, edgeMs));

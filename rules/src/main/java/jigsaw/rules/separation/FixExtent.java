@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param untilMs the end of the last of its ways
  * @param longestMs the time that the longest of them took
  */
-record Extent(
+record FixExtent(
     RangeSet steps,
     int south,
     int north,
@@ -64,10 +64,10 @@ record Extent(
     }
 
     /** Null if it has had no fix. */
-    @Nullable Extent build() {
+    @Nullable FixExtent build() {
       return steps.isEmpty()
           ? null
-          : new Extent(
+          : new FixExtent(
               steps,
               Math.floorDiv(south, GRID_E7),
               Math.floorDiv(north, GRID_E7) + 1,
@@ -82,10 +82,10 @@ record Extent(
     }
   }
 
-  Extent union(Extent other) {
+  FixExtent union(FixExtent other) {
     RangeSet both = steps.copy();
     both.addAll(other.steps);
-    return new Extent(
+    return new FixExtent(
         both,
         Math.min(south, other.south),
         Math.max(north, other.north),
@@ -112,7 +112,7 @@ record Extent(
     out.varint(lastMs - firstMs).varint(untilMs - lastMs).varint(longestMs);
   }
 
-  static Extent read(Columns columns, ByteReader in) {
+  static FixExtent read(Columns columns, ByteReader in) {
     RangeSet steps = RangeSet.read(in);
     if (steps.isEmpty()) {
       throw new MalformedException("a box stands for no fix");
@@ -126,7 +126,7 @@ record Extent(
     int highM = levels == 0 ? NO_BOUND_M : lowM + levels - 1;
     long firstMs = columns.timeMs.read(in);
     long lastMs = firstMs + in.varint();
-    return new Extent(
+    return new FixExtent(
         steps,
         south,
         north,

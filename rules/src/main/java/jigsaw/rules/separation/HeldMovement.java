@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * A {@link Movement} or a {@link Parking} as the shard holds it, with a circle around all that it
  * says. Most pairs are dismissed by their circles alone.
  */
-final class Sighting {
+final class HeldMovement {
   private static final double LEAST_M_IN_A_UNIT_OF_LATITUDE = 0.011;
 
   final Fact fact;
@@ -53,7 +53,7 @@ final class Sighting {
 
   private final boolean mayBeSecond;
 
-  Sighting(Fact fact, Mission mission, List<String> between) {
+  HeldMovement(Fact fact, Mission mission, List<String> between) {
     this.fact = fact;
     this.mission = mission;
     agent = fact instanceof Movement movement ? movement.agent() : ((Parking) fact).agent();
@@ -82,7 +82,7 @@ final class Sighting {
   }
 
   /** False only if no {@link PairTest} of the two could find anything within that distance. */
-  boolean comesWithin(double metres, Sighting other) {
+  boolean comesWithin(double metres, HeldMovement other) {
     double withinM = metres + reachM + other.reachM;
     return Math.abs(latE7 - other.latE7) * LEAST_M_IN_A_UNIT_OF_LATITUDE < withinM
         && agent != other.agent

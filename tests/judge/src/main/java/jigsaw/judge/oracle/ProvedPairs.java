@@ -21,7 +21,7 @@ import jigsaw.core.spec.SettingValue;
 import org.locationtech.jts.geom.Envelope;
 
 /** What the fixes in a trace prove under a separation rule. It tries every pair of them. */
-final class Pairs {
+final class ProvedPairs {
   /** The contract pairs no fixes whose stamps are further apart. */
   static final long PAIRED_MS = 1000;
 
@@ -61,7 +61,7 @@ final class Pairs {
   private final Map<Integer, List<Point>> offsByPlace = new HashMap<>();
   private final Map<Cell, List<Pair>> tooNear = new ConcurrentHashMap<>();
 
-  Pairs(Trace trace, OracleRule rule, Pieces pieces) {
+  ProvedPairs(Trace trace, OracleRule rule, Pieces pieces) {
     this.trace = trace;
     this.rule = rule;
     this.pieces = pieces;
@@ -187,7 +187,7 @@ final class Pairs {
     return !parked.isEmpty()
         && Stream.concat(
                 parked.stream(),
-                fixesFor(place, window).stream().filter(usable).map(Pairs::atItsStamp))
+                fixesFor(place, window).stream().filter(usable).map(ProvedPairs::atItsStamp))
             .anyMatch(one -> parked.stream().anyMatch(stay -> breaks(place, window, one, stay)));
   }
 
@@ -225,7 +225,7 @@ final class Pairs {
       List<Point> fixes, double metres, BiConsumer<List<Point>, List<Point>> found) {
     List<List<Point>> byAgent =
         List.copyOf(fixes.stream().collect(Collectors.groupingBy(Point::agent)).values());
-    double[] radiusM = byAgent.stream().mapToDouble(Pairs::radiusM).toArray();
+    double[] radiusM = byAgent.stream().mapToDouble(ProvedPairs::radiusM).toArray();
     for (int i = 0; i < byAgent.size(); i++) {
       for (int j = 0; j < i; j++) {
         if (middle(byAgent.get(i)).metresTo(middle(byAgent.get(j)))

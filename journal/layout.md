@@ -5,7 +5,7 @@
 A review of 0.7.0 found the design sound and hard to see. One module, `core`, had 48,000 lines. `core.decide` had 83 files and `server.http` 90.
 The client depended on the module with the shards, so every Java reader pulled in Raft. Regional code lay in most modules, and some seventy words were the project's own.
 
-Bugs were being fixed meanwhile, and work on speed was to fork straight afterwards. So the move is a script, [`scripts/layout`](../scripts/layout/README.md), which runs on whatever
+Bugs were being fixed meanwhile, and work on speed was to fork straight afterwards. So the move is a script, `scripts/layout`, which runs on whatever
 main is by then, and on open branches.
 
 ## What the real dependencies allowed
@@ -66,3 +66,8 @@ Logs name the class that wrote a line, so those names follow the classes.
 
 The ceilings are read from source, in Python, for two reasons. Class files hide the use of a constant, and so hid the cycle of `core.log` and `core.spec`. And recording them takes seconds, with no build.
 A count that falls does not fail the build: with eight branches open, each would have to rewrite the same file at every step.
+
+## The move itself
+
+It was made in `6d7232a7`, in two minutes and with no hand edits. `./run-tests` then passed whole. The script was deleted once no branch needed it.
+`git show 6d7232a7:scripts/layout/words.toml` gives the old and new names, which a reader of older entries will need.

@@ -51,7 +51,7 @@ One shard stays, since its Raft loop uses about a seventh of a core. For that re
 - A Violation carries no `missing` until its window is overdue. Before that, the list was nearly every agent in reach, for each place and window.
 - Squads' reach and emitters' regions are looked up in an index of boxes, where each was a scan.
 - A fleet of over 7,500 agents spreads its markers over up to 1 s in place of 0.5, so that about 15 arrive in a millisecond. The gain was not measured on its own.
-- While a fifth of a large fleet is unsealed and markers keep arriving late, Unknowns wait for up to 15 s. The lag is then likely the cluster's own, and naming blockers added to it.
+- While the leader's node is behind, a fifth of a large fleet is unsealed and markers keep arriving late, Unknowns wait for up to 15 s. The lag is then likely the cluster's own, and naming blockers added to it.
   Naming a late squad once was not built: it changes the feed's format, and an earlier trial saved only a third of the work by it.
 
 ## Measured
@@ -73,6 +73,11 @@ On the busy machine, the slowest hundredth spent its time in the generator, the 
 
 ## What failed
 
+- Late markers alone were first taken as proof that the cluster is behind. But a jam that lifts in part brings them too. With 600 of 2,000 agents jammed on an idle cluster,
+  60 others' return put a window's 838 Unknowns at 8.2 s after its end, where 2 s is promised. The hold now also needs the node's own queues to be long, and that run has them all by 2.2 s.
+  What the hold gains under overload has not been measured.
+- Letters to other regions waited for the commits of whichever draft the member had at the time. A read of the archive can outlast its draft, so a member that led again could have sent
+  what it had never committed. They are now tied to their own draft. This was found by reading, and not seen in a run.
 - The split was expected to save CPU as well. It moves the work and saves none: each entry is still decided four times.
 - Letting the keep-alive thread sleep longer saved 0.003 core and broke three tests of busy members. It was taken back.
 - A nearly idle cluster's cost is mostly outside the shard. Raft's heartbeats, the control group and the feed came to about 0.07 core; polling over HTTP to 0.12.

@@ -218,6 +218,17 @@ public final class SquadTier {
     lostData = true;
   }
 
+  /** Whether evidence queues in some stripe. Any thread may call this. */
+  public boolean isBehind() {
+    for (Slot slot : slots) {
+      Stripe started = slot.stripe;
+      if (started != null && started.behind) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Whether each replica has reconciled with its peers since the node lost data. */
   public CompletableFuture<Boolean> isRefilled() {
     return fromAll(slot -> slot.get(false, Stripe::isRefilled), Boolean::logicalAnd);

@@ -83,6 +83,9 @@ final class Stripe implements PeerChannels.Listener {
   final Reconfirmer reconfirmer;
   final Reconciler reconciler;
 
+  /** Whether agents' frames or reports to a shard are queueing. Any thread may read it. */
+  volatile boolean behind;
+
   private final StripeContext context;
   private final PeerChannels channels;
   private final Reports reports;
@@ -338,6 +341,9 @@ final class Stripe implements PeerChannels.Listener {
     shipping.tick();
     reports.tick();
     statusCollector.tick();
+    behind =
+        sessions.lagMs() > Timings.LEAST_LAG_MS
+            || reports.streams().stream().anyMatch(stream -> stream.lagMs() > 0);
     context.scheduler().tick();
     if (reports.streams().stream().anyMatch(ReportStream::awaitsRefold)) {
       RareBranch.OUTBOX_OVERFLOWS.reached();

@@ -7,6 +7,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,6 +51,7 @@ public final class MissionTier implements HistoryStamps.Shards {
   private final Placement founding;
   private final GroupSettings settings;
   private final Start start;
+  private final BooleanSupplier nodeIsBehind;
   private final Loop loop;
   private final Loop worker;
   private final QueryService queries;
@@ -78,10 +80,14 @@ public final class MissionTier implements HistoryStamps.Shards {
         clusterId,
         GroupSettings.DEFAULT,
         () -> 1,
-        RegionLinks.NONE);
+        RegionLinks.NONE,
+        () -> false);
   }
 
-  /** {@code founding} is the cluster's first placement. */
+  /**
+   * {@code founding} is the cluster's first placement. {@code nodeIsBehind} says, on any thread,
+   * whether evidence queues on this node.
+   */
   public MissionTier(
       Host host,
       Peers peers,
@@ -91,7 +97,9 @@ public final class MissionTier implements HistoryStamps.Shards {
       long clusterId,
       GroupSettings settings,
       Start start,
-      RegionLinks links) {
+      RegionLinks links,
+      BooleanSupplier nodeIsBehind) {
+    this.nodeIsBehind = nodeIsBehind;
     this.start = start;
     this.founding = founding;
     this.host = host;
@@ -321,7 +329,8 @@ public final class MissionTier implements HistoryStamps.Shards {
               () -> placement,
               settings,
               queries.feedRouter(),
-              post));
+              post,
+              nodeIsBehind));
       Group group = Objects.requireNonNull(members.get(shard)).group();
       answering.put(shard, group);
       NarrowLinks.watch(peers, shard, group);

@@ -3,6 +3,7 @@ package jigsaw.shard;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -107,7 +108,8 @@ public final class ShardMember implements StateMachine {
       Supplier<Placement> placement,
       GroupSettings settings,
       FeedRouter ownReaders,
-      BorderMail mail) {
+      BorderMail mail,
+      BooleanSupplier nodeIsBehind) {
     this.mail = mail;
     this.shard = shard;
     this.placement = placement;
@@ -128,7 +130,8 @@ public final class ShardMember implements StateMachine {
     lost = new LostPositions(peers, shard, group.loop(), head.tail(), start);
     progressTokens = new ProgressTokens(peers, shard, group.loop(), head, start);
     newRuns = new NewRuns(peers.self(), start, group.loop(), this::onRoleChange);
-    proposer = new Proposer(shard, group, head, stateLoop, peers, this::onDraftChange);
+    proposer =
+        new Proposer(shard, group, head, stateLoop, peers, nodeIsBehind, this::onDraftChange);
     configProposer =
         new ConfigProposer(
             group,

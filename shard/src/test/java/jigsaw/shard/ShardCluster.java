@@ -74,7 +74,8 @@ final class ShardCluster {
                               seed,
                               OFTEN_SNAPSHOT,
                               () -> 1,
-                              RegionLinks.NONE));
+                              RegionLinks.NONE,
+                              () -> false));
                       if (machine.node() >= outsider) {
                         reporters.add(new Reporter(host, host.peers(), fleet, placement));
                       }

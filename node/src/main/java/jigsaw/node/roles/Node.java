@@ -172,7 +172,8 @@ public final class Node {
             clusterId,
             settings.group(),
             control,
-            regionLinks);
+            regionLinks,
+            squads::isBehind);
     Loop follower = host.newWorker("placement");
 
     regionCalls =

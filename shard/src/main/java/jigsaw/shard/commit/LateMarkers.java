@@ -8,7 +8,10 @@ import jigsaw.core.verdict.Verdict;
  * Tells a cluster that is behind with its markers from a fleet that has gone dark. In both, most
  * places are still open 2 s after a window's end. But where seals keep coming late, nearly all of
  * those places are about to be Clear, and an Unknown for each would put the cluster further behind.
- * So those Unknowns wait. A fleet that goes dark sends no seals, and is announced at once.
+ * So those Unknowns wait.
+ *
+ * <p>Late seals alone do not show that the cluster is at fault, as they also come whenever a part
+ * of a jam lifts. So nothing waits unless this node is itself behind with its evidence.
  *
  * <p>It looks at a sample of the agents, and sets only the pace.
  */
@@ -43,13 +46,15 @@ final class LateMarkers {
   private boolean manyAreUnsealed;
   private long lateSealsMs = NEVER;
   private long holdingSinceMs = NEVER;
+  private long nodeBehindMs = NEVER;
 
   /**
    * Call it often.
    *
    * @param sealedMs gives the time through which an agent is sealed
    */
-  void look(Mission mission, IntToLongFunction sealedMs, long nowMs) {
+  void look(Mission mission, IntToLongFunction sealedMs, boolean nodeIsBehind, long nowMs) {
+    nodeBehindMs = nodeIsBehind ? nowMs : nodeBehindMs;
     long latest = mission.windowOf(nowMs - LATE_MS) - 1;
     int agents = mission.agents().size();
     boolean due =
@@ -67,7 +72,7 @@ final class LateMarkers {
         nowOwed += step * (latest + 1 - mission.windowOf(throughMs));
       }
     }
-    // The end of a jam brings late seals too, but not those of a twentieth of the fleet.
+    // A few late seals come all the time, as single agents' jams end.
     boolean manyCame = latest == window && owed - nowOwed >= agents / 20;
     lateSealsMs = manyCame ? nowMs : lateSealsMs;
     owed = manyCame || latest != window ? nowOwed : owed;
@@ -85,6 +90,6 @@ final class LateMarkers {
   }
 
   boolean holdsUnknowns(long nowMs) {
-    return nowMs - holdingSinceMs < MOST_HOLD_MS;
+    return nowMs - holdingSinceMs < MOST_HOLD_MS && nowMs - nodeBehindMs < Verdict.OVERDUE_MS;
   }
 }

@@ -1,5 +1,6 @@
 package jigsaw.shard.commit;
 
+import java.util.function.BooleanSupplier;
 import jigsaw.core.log.RangeSet;
 import jigsaw.decide.Decider;
 import jigsaw.shard.state.Pace;
@@ -20,11 +21,13 @@ final class LeaderState {
   private final Draft draft;
   private final ShardHead committed;
   private final Pace pace;
+  private final BooleanSupplier nodeIsBehind;
 
-  LeaderState(Draft draft, ShardHead committed, Pace pace) {
+  LeaderState(Draft draft, ShardHead committed, Pace pace, BooleanSupplier nodeIsBehind) {
     this.draft = draft;
     this.committed = committed;
     this.pace = pace;
+    this.nodeIsBehind = nodeIsBehind;
   }
 
   /** The decider after all that has been proposed. */
@@ -59,5 +62,10 @@ final class LeaderState {
   /** This member's own measure, which decides nothing. */
   Pace pace() {
     return pace;
+  }
+
+  /** Whether evidence queues on this node, on its way in from agents or out to a shard. */
+  boolean isNodeBehind() {
+    return nodeIsBehind.getAsBoolean();
   }
 }

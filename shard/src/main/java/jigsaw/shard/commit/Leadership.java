@@ -2,6 +2,7 @@ package jigsaw.shard.commit;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import jigsaw.consensus.Group;
 import jigsaw.core.bytes.MalformedException;
@@ -122,14 +123,14 @@ public final class Leadership {
     this.eventRequester = new EventRequester(shard, state, stripes, loop, this::askGuests);
     this.archiveReads =
         new ArchiveReads(
-            state, loop, proposer::onceStored, archive, this::considerSoon, group::handOver);
+            state, loop, proposer.onceStored(), archive, this::considerSoon, group::handOver);
     this.notices = new LeaderNotices(self, state, stripes, lookahead, loop.monotonicNanos());
     LedShard led =
         new LedShard(
             shard,
             state,
             loop,
-            proposer::onceStored,
+            proposer.onceStored(),
             archive,
             this::enqueue,
             eventRequester,
@@ -138,13 +139,14 @@ public final class Leadership {
         new SplittableRandom(stripes.peers().incarnation() ^ loop.monotonicNanos() ^ (term << 44))
                 .nextLong()
             | 1;
+    Executor onceCommitted = proposer.onceCommitted();
     newCrossing =
         () ->
             new Crossing(
                 new Crossing.Tenure(
                     shard, tenure, () -> loop.monotonicNanos() / 1_000_000, this::timeMs),
                 led,
-                mail.sentBy(proposer::onceCommitted));
+                mail.sentBy(onceCommitted));
     proposedNanos = loop.monotonicNanos() - ShardProgress.BEAT_MS * 1_000_000;
     loop.execute(this::wake);
   }

@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import jigsaw.consensus.Group;
 import jigsaw.consensus.log.Leader;
@@ -44,6 +46,7 @@ public final class Proposer {
   private final StateLoop stateLoop;
   private final Peers peers;
   private final String topic;
+  private final BooleanSupplier nodeIsBehind;
   private final Runnable onDraftChange;
   private final Pace pace = new Pace();
   private final Deque<Uncommitted> uncommitted = new ArrayDeque<>();
@@ -63,11 +66,13 @@ public final class Proposer {
       ShardHead head,
       StateLoop stateLoop,
       Peers peers,
+      BooleanSupplier nodeIsBehind,
       Runnable onDraftChange) {
     this.group = group;
     this.head = head;
     this.stateLoop = stateLoop;
     this.peers = peers;
+    this.nodeIsBehind = nodeIsBehind;
     this.onDraftChange = onDraftChange;
     topic = "checkpoint/" + shard;
     nextAskNanos = group.loop().monotonicNanos();
@@ -112,7 +117,7 @@ public final class Proposer {
 
   /** For a {@link Leadership}, which must end when this draft does. */
   LeaderState leaderState() {
-    return new LeaderState(Objects.requireNonNull(draft), head, pace);
+    return new LeaderState(Objects.requireNonNull(draft), head, pace, nodeIsBehind);
   }
 
   public void dropDraft() {
@@ -184,20 +189,28 @@ public final class Proposer {
   }
 
   /**
-   * Runs the task once all that the draft has decided so far is committed, and never if that fails.
-   * So what was read from the draft may leave this member.
+   * Runs each task once all that the present draft has decided by then is committed. So what was
+   * read from the draft may leave this member. Once that draft is dropped it runs no more, not even
+   * under a later draft: a read from disk may end that late, and still hold the old one.
    */
-  void onceCommitted(Runnable task) {
-    if (!uncommitted.isEmpty()) {
-      uncommitted.getLast().then.add(task);
-    } else if (draft != null) {
-      task.run();
-    }
+  Executor onceCommitted() {
+    Draft author = Objects.requireNonNull(draft);
+    return task -> {
+      if (!author.equals(draft)) {
+        return;
+      }
+      if (uncommitted.isEmpty()) {
+        task.run();
+      } else {
+        uncommitted.getLast().then.add(task);
+      }
+    };
   }
 
   /** The same on the state's loop, where the ledger then has the draft's pages and records. */
-  void onceStored(Runnable task) {
-    onceCommitted(() -> stateLoop.execute(task));
+  Executor onceStored() {
+    Executor committed = onceCommitted();
+    return task -> committed.execute(() -> stateLoop.execute(task));
   }
 
   /** Whether routine work may go on, or must wait for commits or for this member's own state. */

@@ -163,12 +163,13 @@ final class RoutineQueue {
   }
 
   /**
-   * Holds Unknowns back while markers come late, and limits the time spent on them while the fleet
-   * calls in after an outage, which matters only where windows are short. Call it before the time
-   * is proposed.
+   * Holds Unknowns back while an overloaded cluster gets its markers late, and limits the time
+   * spent on them while the fleet calls in after an outage, which matters only where windows are
+   * short. Call it before the time is proposed.
    */
   void noteLateness(long nowMs) {
-    lateMarkers.look(mission(), state.latestDecider()::sealedThroughMs, nowMs);
+    lateMarkers.look(
+        mission(), state.latestDecider()::sealedThroughMs, state.isNodeBehind(), nowMs);
     long callingMs = Math.min(CALLING_MS_PER_AGENT * mission().agents().size(), MOST_CALLING_MS);
     if (nowMs - OUTAGE_MS > state.latestDecider().nextDueMs()
         && mission().windowMs() <= 2 * callingMs) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import jigsaw.core.sample.Field;
 import jigsaw.core.spec.AgentSpec;
@@ -59,8 +60,27 @@ class LateMarkersTest {
     }
   }
 
-  /** The tenths of the first minute in which Unknowns are held, if each agent seals so late. */
+  @Test
+  void aWideJamIsAnnouncedAtOnceThoughAFewAgentsGetThroughLate() {
+    IntToLongFunction lagMs = agent -> agent < 700 ? DARK : agent < 900 ? 5000 : 100;
+
+    assertThat(heldAt(lagMs, _ -> false)).isEmpty();
+  }
+
+  @Test
+  void unknownsStopWaitingSoonAfterTheNodeHasCaughtUp() {
+    assertThat(heldAt(agent -> 6000 + agent % 1000, atMs -> atMs <= 22_000))
+        .contains(22_000L)
+        .allMatch(atMs -> atMs < 24_000);
+  }
+
+  /** On a node that is always behind. */
   private static List<Long> heldAt(IntToLongFunction lagMs) {
+    return heldAt(lagMs, _ -> true);
+  }
+
+  /** The tenths of the first minute in which Unknowns are held, if each agent seals so late. */
+  private static List<Long> heldAt(IntToLongFunction lagMs, LongPredicate nodeIsBehindAt) {
     LateMarkers late = new LateMarkers();
     List<Long> held = new ArrayList<>();
     for (long atMs = 0; atMs < 60_000; atMs += 100) {
@@ -70,6 +90,7 @@ class LateMarkersTest {
           agent ->
               MISSION.startOf(
                   MISSION.windowOf(Math.max(START_MS, nowMs - lagMs.applyAsLong(agent)))),
+          nodeIsBehindAt.test(atMs),
           nowMs);
       if (late.holdsUnknowns(nowMs)) {
         held.add(atMs);

@@ -154,7 +154,7 @@ class RoutineQueueTest {
       StateCopy lent = new ShardState(0, config, () -> config, ledger).lendDecider();
       Pace pace = new Pace();
       draft = new Draft(1, lent, pace, () -> nanos += sliceNanos);
-      state = new LeaderState(draft, new ShardHead(lent.head()), pace);
+      state = new LeaderState(draft, new ShardHead(lent.head()), pace, () -> false);
       queue = new RoutineQueue(state);
     }
 

@@ -237,6 +237,20 @@ final class ChangedTruth {
     return truth;
   }
 
+  /**
+   * When a wiped agent's stored log ends with an off, or never. The blind that closes its delivered
+   * trace then says too much, since a monitor rightly takes the agent to stay put as it promised.
+   */
+  long wipedWhileParkedMs(int agent) {
+    Map.Entry<Long, Event> last =
+        wiped.contains(agent)
+            ? stage.logs().get(agent).events().lowerEntry(firstUnstored(agent))
+            : null;
+    return last != null && last.getValue().type() == EventType.OFF
+        ? last.getValue().timeMs()
+        : Mission.NO_END;
+  }
+
   /** An event counts once it is durable, though a deaf robot never hears that. */
   private long firstUnstored(int agent) {
     long seq = stage.logs().get(agent).acknowledged().nextAbsent(1);

@@ -54,10 +54,7 @@ final class DoubtReasons {
             there.place(),
             cell.window(),
             agent -> truth.keptLimitsUntilMs(agent) > mission.endOf(cell.window()),
-            agent ->
-                presence && mission.service(agent).isOverBy(startMs)
-                    ? mission.service(agent).leavesMs()
-                    : Mission.NO_END)
+            agent -> presence ? presentUntilMs(agent, startMs) : Mission.NO_END)
         || Stream.concat(
                 late,
                 reference.oracle().blockers(there.rule()).mustDoubt(there.place(), cell.window()))
@@ -66,6 +63,13 @@ final class DoubtReasons {
                 loss ->
                     outlastsService(
                         loss, cell, reference.delivered().blockers(there.rule()), there.place()));
+  }
+
+  private long presentUntilMs(int agent, long startMs) {
+    ServicePeriod service = mission.service(agent);
+    return Math.min(
+        truth.wipedWhileParkedMs(agent),
+        service.isOverBy(startMs) ? service.leavesMs() : Mission.NO_END);
   }
 
   /**

@@ -11,6 +11,7 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.Lookalike;
+import jigsaw.core.log.OnlyAction;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
@@ -208,7 +209,12 @@ public record Loss(
         }
         continue;
       }
-      if (hidesActions(event, rule, spec)) {
+      Event only = trace.mission().tolerance().isNone() ? null : OnlyAction.of(event);
+      if (only != null && hidesActions(event, rule, spec) && isUnplacedPiece(only, rule)) {
+        // It is one action with no fix, at any time of the blind.
+        long untilMs = Math.max(t + 1, event.value());
+        losses.add(new Loss(agent, seq, t, untilMs, untilMs, anchor).lacking("", only));
+      } else if (hidesActions(event, rule, spec)) {
         losses.addAll(
             new Loss(agent, seq, t, event.value(), Math.max(t + 1, event.value()), anchor)
                 .byConcern(event, rule, spec));

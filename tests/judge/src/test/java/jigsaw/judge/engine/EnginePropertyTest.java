@@ -381,7 +381,7 @@ public class EnginePropertyTest {
   }
 
   /** Returns the kinds of outcome that the run had, to show that the seeds reach them all. */
-  private static Stream<String> judge(Oracle oracle, Run run) {
+  static Stream<String> judge(Oracle oracle, Run run) {
     printIfAlone(oracle, run.earliest());
     Findings findings = Judge.judgeVerdicts(oracle, run).findings();
     if (!findings.passed()) {

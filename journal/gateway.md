@@ -28,14 +28,26 @@ later `recovered` would leave the position in doubt for good after every hiccup.
   if none runs ahead within half their delay, or a second.
 - **A clock that was set back before the gateway's restart** was forgotten. The judge of the first fault run found that false Clear. The finding is now in the spool.
 
-What remains cannot be told from a delay: a clock that is slow for under a second, or only within one backlog and with no position going back.
+An independent tester (a model) then found two more:
+
+- **A slow clock that is put right inside a backlog.** A robot with no clock of its own starts out of reach, works, and gets the time just before it delivers. No lateness is steady in a burst,
+  and no position goes back. The sign is a hole of over 2 s in stamps that had come at a pace, with no number skipped. A source that was silent after its backlog has a hole in its arrivals too, and is still believed.
+- **A source with no positions,** such as a camera, never showed that its clock had gone back. Its `alive` lines now do.
+
+What remains cannot be told from a delay: a clock that is slow for under a second, a step of under 2 s within a backlog, and a step during a silence that follows a backlog.
+
+## What a broker can lose unseen
+
+An `alive` takes no number, so nothing shows that one was lost. If it carried the source's `concerns`, the source is taken to report everything. When the `concerns` do come, they now hold for all
+that the source has said. A source that never repeats them sends the same bytes as one that reports everything. Doubting both would leave Unknown for good every robot that sends only events and was started before its gateway.
+
+A count with no id can begin anew and come to the same number. That is likely only for a short count, such as that of a camera that has taken no picture yet. So a pause is `blind` if a new count could have come as far in it, at one line a second.
 
 ## VDA 5050
 
 An action happened at some time since the state before. As a plain `blind`, every permitted photo would have kept its site Unknown for the rule's whole lookback. A `blind` can
 now say that it hides `only` one action, and the fold weighs that like an action with no fix. The cost is that a budget must have room for the action twice.
-The oracle does not know that field yet, and takes it as a plain `blind`. In a trial that taught it the field and gave random logs such blinds, the engine gave no
-Clear or Violation that the oracle denied. Two seeds differed in who blocks, which was not explained, and the test that fills gaps failed because it fills any `blind` without limit. So that trial was not kept.
+`OnlyActionTest` hides random actions behind such blinds, and holds each verdict against the oracle and each Clear against the log that has the actions.
 
 ## The client
 

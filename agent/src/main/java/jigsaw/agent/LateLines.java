@@ -3,6 +3,7 @@ package jigsaw.agent;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import jigsaw.agent.clock.RobotClock;
@@ -32,6 +33,9 @@ final class LateLines {
    * After a long delay, a clock must stay right for this long before the held lines are believed.
    */
   private static final long MOST_SETTLING_MS = 1000;
+
+  /** A source must speak each second, so a longer gap between its stamps needs a reason. */
+  static final long LONGEST_PAUSE_MS = 2000;
 
   private static final long ADVISE_AFTER_MS = 10_000;
 
@@ -74,6 +78,22 @@ final class LateLines {
     }
   }
 
+  /** The latest of a source's lines of a kind that it always sends in the order of their stamps. */
+  private static final class Latest {
+    long number;
+    long timeMs;
+
+    /** Takes such a line, and returns whether it is a newer one that is stamped well before. */
+    boolean goesBackWith(Line line, long toleranceMs) {
+      boolean goesBack = line.number() > number && line.timeMs() < timeMs - toleranceMs;
+      if (line.number() > number || line.timeMs() > timeMs) {
+        number = line.number();
+        timeMs = line.timeMs();
+      }
+      return goesBack;
+    }
+  }
+
   /** What one source's messages have shown of its clock. */
   private static final class SourceClock {
     final Deque<Entry> undecided = new ArrayDeque<>(0);
@@ -88,8 +108,18 @@ final class LateLines {
     @Nullable Entry onTime;
 
     long settlesMs;
-    long fixNumber;
-    long fixMs;
+
+    // A fix may be a little older than the sign of life before it, so the two are not compared.
+    final Latest fix = new Latest();
+    final Latest signOfLife = new Latest();
+
+    /** The latest stamp of its undecided lines, and the number of its last line. */
+    long reachedMs;
+
+    long number;
+
+    /** Its last line was an off or an end, after which it need not speak. */
+    boolean rests;
 
     void decideAll(Fate fate) {
       undecided.forEach(entry -> entry.fate = fate);
@@ -100,6 +130,7 @@ final class LateLines {
     private void beginAnew() {
       wasSteady = false;
       longestGapMs = 0;
+      reachedMs = 0;
       onTime = null;
     }
 
@@ -221,12 +252,15 @@ final class LateLines {
       return entry;
     }
     source.settleBy(arrivedMs);
-    boolean wentBack = noteFix(line, source);
+    boolean wentBack = goesBack(line, source);
+    boolean mayPause = explainsPause(line, source);
     Entry last = source.undecided.peekLast();
     if (wentBack) {
       // Either the clock was fast until now, or it is slow from now on.
       source.decideAll(Fate.AHEAD);
-    } else if (last != null && source.onTime == null && hasLeaptForward(source, last, entry)) {
+    } else if (last != null
+        && source.onTime == null
+        && (hasLeaptForward(source, last, entry) || (!mayPause && leavesHole(last, entry)))) {
       source.decideAll(Fate.DOUBTED);
     }
     offTime = !timed || Math.abs(lateMs) > toleranceMs;
@@ -252,8 +286,13 @@ final class LateLines {
   private SourceClock clockOf(String name) {
     SourceClock source = new SourceClock();
     SourceState known = staging.source(name);
-    source.fixNumber = known == null ? 0 : known.number();
-    source.fixMs = known == null ? 0 : known.wordMs();
+    if (known != null) {
+      source.number = known.number();
+      for (Latest latest : List.of(source.fix, source.signOfLife)) {
+        latest.number = known.number();
+        latest.timeMs = known.wordMs();
+      }
+    }
     return source;
   }
 
@@ -282,6 +321,7 @@ final class LateLines {
       source.longestGapMs = Math.max(source.longestGapMs, entry.stampMs() - last.stampMs());
     }
     source.undecided.add(entry);
+    source.reachedMs = Math.max(source.reachedMs, entry.stampMs());
     Entry first = source.undecided.getFirst();
     source.wasSteady |= isSteady(first, entry);
     if (entry.arrivedMs - first.arrivedMs > ADVISE_AFTER_MS && isSteady(first, entry)) {
@@ -289,18 +329,45 @@ final class LateLines {
     }
   }
 
-  /** Returns whether the line is a new fix that is stamped well before the last. */
-  private boolean noteFix(Line line, SourceClock source) {
-    if (line.kind() != Line.Kind.EVENT || line.event().type() != EventType.POSITION) {
-      return false;
+  /** Returns whether the line is a new fix or sign of life that is stamped well before the last. */
+  private boolean goesBack(Line line, SourceClock source) {
+    if (line.isSignOfLife()) {
+      return source.signOfLife.goesBackWith(line, toleranceMs);
     }
-    boolean wentBack =
-        line.number() > source.fixNumber && line.timeMs() < source.fixMs - toleranceMs;
-    if (line.number() > source.fixNumber || line.timeMs() > source.fixMs) {
-      source.fixNumber = line.number();
-      source.fixMs = line.timeMs();
-    }
-    return wentBack;
+    return isEvent(line, EventType.POSITION) && source.fix.goesBackWith(line, toleranceMs);
+  }
+
+  /**
+   * Takes the source's next line, and returns whether its stamp may well lie far after the last:
+   * messages were lost in between, or the source has accounted for that time.
+   */
+  private static boolean explainsPause(Line line, SourceClock source) {
+    long before = line.number() - (line.takesOwnNumber() ? 1 : 0);
+    boolean explains = before > source.number || source.rests || isEvent(line, EventType.BLIND);
+    source.number = line.number();
+    source.rests = line.kind() == Line.Kind.END || isEvent(line, EventType.OFF);
+    return explains;
+  }
+
+  private static boolean isEvent(Line line, EventType type) {
+    return line.kind() == Line.Kind.EVENT && line.event().type() == type;
+  }
+
+  /**
+   * Whether a slow clock may have been put right inside a backlog. That arrives in a burst, so no
+   * lateness is steady, and the only sign is a hole in stamps that had come at a pace.
+   */
+  private boolean leavesHole(Entry last, Entry next) {
+    SourceClock source = next.source;
+    boolean hadPace = source.reachedMs - source.undecided.getFirst().stampMs() >= STEADY_MS;
+    long holeMs = next.stampMs() - source.reachedMs;
+    // A source that fell silent after its backlog leaves a hole in its arrivals too.
+    boolean wasSilent =
+        next.lateMs <= toleranceMs && next.arrivedMs - last.arrivedMs > LONGEST_PAUSE_MS;
+    return hadPace
+        && !wasSilent
+        && last.lateMs - next.lateMs > toleranceMs
+        && holeMs > Math.max(LONGEST_PAUSE_MS, source.longestGapMs + toleranceMs);
   }
 
   /**

@@ -1,8 +1,10 @@
 package jigsaw.agent;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
@@ -17,6 +19,7 @@ import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventCodec;
 import jigsaw.core.log.EventType;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a robot's lines from a gateway. They have come through a broker, which may lose, repeat and
@@ -41,9 +44,16 @@ public final class RelayedInput {
    */
   private static final NumbersId UNSTATED_ID = new NumbersId(1, NumbersId.UNSTATED);
 
+  /** Takes turns with that one, whenever such a source's count may have begun anew unseen. */
+  private static final NumbersId OTHER_UNSTATED_ID = new NumbersId(3, NumbersId.UNSTATED);
+
+  /** For lines that the gateway numbers itself, whose count is never lost. */
+  public static final NumbersId OWN_COUNT = new NumbersId(5, NumbersId.UNSTATED);
+
   private final Staging staging;
   private final RelayState stored;
   private final RobotClock clock;
+  private final long silenceMs;
   private final Merge merge;
   private final OpenDoubts doubts;
   private final Function<Line, Receipt> agent;
@@ -67,6 +77,7 @@ public final class RelayedInput {
     staging = log.staging();
     stored = staging.relayed();
     clock = group.robotClock();
+    silenceMs = group.settings().silenceMs();
     lateLines = new LateLines(group, staging, this::record, advice);
   }
 
@@ -152,10 +163,22 @@ public final class RelayedInput {
     lateLines.close();
   }
 
-  /** A message was sent no sooner than the latest line that its source has put in it. */
+  /**
+   * A message was sent no sooner than the latest line that its source has put in it. A source whose
+   * stamps leave a hole is left out, since its clock may have been set there. Each of its lines is
+   * then as late as its own stamp says.
+   */
   private static Map<String, Long> latestStamps(List<Line> message) {
     Map<String, Long> stampsMs = new HashMap<>();
-    message.forEach(line -> stampsMs.merge(line.source(), line.timeMs(), Math::max));
+    Set<String> withHoles = new HashSet<>();
+    for (Line line : message) {
+      long reachedMs = stampsMs.getOrDefault(line.source(), line.timeMs());
+      if (line.timeMs() - reachedMs > LateLines.LONGEST_PAUSE_MS) {
+        withHoles.add(line.source());
+      }
+      stampsMs.put(line.source(), Math.max(reachedMs, line.timeMs()));
+    }
+    stampsMs.keySet().removeAll(withHoles);
     return stampsMs;
   }
 
@@ -187,8 +210,30 @@ public final class RelayedInput {
       return;
     }
     Line dated = fate == LateLines.Fate.BELIEVED ? line : undated(line, fate, arrivedMs, lateMs);
-    boolean needsId = source == null && line.claims().numbersId() == null;
-    var _ = agent.apply((needsId ? dated.countedBy(UNSTATED_ID) : dated).afterClockSet(0));
+    if (source == null && line.concerns() == null && line.claims().numbersId() == null) {
+      stored.awaitConcerns(line.source(), dated.earliestMs());
+    }
+    NumbersId drawn = line.claims().numbersId() == null ? drawnId(dated, source) : null;
+    var _ = agent.apply((drawn == null ? dated : dated.countedBy(drawn)).afterClockSet(0));
+  }
+
+  /**
+   * A source that has never given an id may have lost an action and then its count during a pause.
+   * Its numbers do not show that if a new count could have come as far, at one a second. A new id
+   * then puts the pause in doubt. Null leaves the source's id as it is.
+   */
+  private @Nullable NumbersId drawnId(Line line, @Nullable SourceState source) {
+    if (source == null) {
+      return UNSTATED_ID;
+    }
+    long pauseMs = line.earliestMs() - source.wordMs();
+    if (pauseMs <= silenceMs || source.number() > pauseMs / 1000) {
+      return null;
+    }
+    if (source.numbersId() == UNSTATED_ID.hash()) {
+      return OTHER_UNSTATED_ID;
+    }
+    return source.numbersId() == OTHER_UNSTATED_ID.hash() ? UNSTATED_ID : null;
   }
 
   private void recordLoss(Line loss) {

@@ -114,6 +114,13 @@ final class Sources {
     if (judged == null || numbered.count(line, said, judged.isNew(), action)) {
       stuck.remove(line.source());
     }
+    if (staging.isRelayed() && line.concerns() != null) {
+      long untilMs = Math.min(line.timeMs(), clockMs.getAsLong());
+      staging
+          .relayed()
+          .concernsCame(line.source())
+          .ifPresent(sinceMs -> reported.doubtWhatWasAssumed(sinceMs, untilMs));
+    }
     actions.doubtIfOverdue(line);
     // What it missed before its clock was first seen may be dated by any.
     if (hasOtherClock(said, shiftMs)

@@ -84,6 +84,19 @@ final class UnreportedActions {
   }
 
   /**
+   * A source's first word on what it reports was lost, so between these times it was taken to report
+   * everything. It has now said otherwise, which holds also for the time that the log has passed.
+   */
+  void doubtWhatWasAssumed(long sinceMs, long untilMs) {
+    Concerns reported = reportedAt(untilMs);
+    Concerns concerns =
+        reported == null || reported.isAll() ? null : allowed.beyond(reported, sinceMs, untilMs);
+    if (concerns != null && sinceMs < untilMs) {
+      doubts.raise(Cause.LASTING, Line.UNNUMBERED, Event.blind(sinceMs, 0, 0, untilMs, concerns));
+    }
+  }
+
+  /**
    * Raises the doubt for what changes of the mission have newly allowed, and returns what no source
    * reports from the log's end until that time, if anything.
    */

@@ -8,6 +8,9 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
+import jigsaw.core.log.Concerns;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
 import jigsaw.gateway.settings.Subscription.Content;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -228,6 +231,95 @@ class LinesTest {
     playUntil(71_000);
     assertThat(rig.clearWindows()).doesNotContain(2L).contains(6L);
     assertThat(rig.collects()).isEmpty();
+  }
+
+  /** As when a robot with no clock of its own starts out of reach, and gets the time later. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSlowClockThatIsPutRightInsideABacklogIsNotBelieved(boolean inOneMessage) {
+    actions = Map.of(22_000L, "imagery", 25_000L, "radio");
+    skewMs = atMs -> atMs > 3000 && atMs < 28_000 ? -17_000 : 0;
+    playUntil(3000);
+    nextMs = 20_000;
+    List<String> backlog = sayUntil(30_000);
+    rig.until(29_500);
+    (inOneMessage ? List.of(String.join("\n", backlog)) : backlog).forEach(this::send);
+    playUntil(61_000);
+    assertThat(rig.clearWindows()).doesNotContain(2L).contains(5L);
+    assertThat(rig.collects()).isEmpty();
+  }
+
+  @Test
+  void aBacklogWithLostMessagesStillProvesWhatItHolds() {
+    actions = BREACH;
+    playUntil(20_000);
+    List<String> backlog = sayUntil(27_000);
+    sayUntil(40_000);
+    rig.until(40_000);
+    backlog.forEach(this::send);
+    playUntil(45_000);
+    assertThat(rig.collects()).containsExactly("imagery at 22000", "radio at 25000");
+  }
+
+  @Test
+  void aSourceWithNoPositionsAlsoShowsThatItsClockWasSetBack() {
+    playUntil(20_000);
+    rig.until(31_000);
+    send(alive("main", number, 20_000, ""));
+    send(line(++number, 5000, "\"type\":\"collect\",\"kind\":\"imagery\""));
+    send(alive("main", number, 5500, ""));
+    nextMs = 31_000;
+    playUntil(61_000);
+    assertThat(rig.clearWindows()).doesNotContain(2L).contains(5L);
+    assertThat(rig.collects()).isEmpty();
+  }
+
+  private static String alive(String source, long number, long timeMs, String more) {
+    return "{\"source\":\"%s\",\"source_seq\":%d,\"t\":%d,\"type\":\"alive\"%s}"
+        .formatted(source, number, GatewayRig.START_MS + timeMs, more);
+  }
+
+  /** With no id, the camera may have lost a picture and then its count. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCountThatMayHaveBegunAnewInAPauseVouchesForItOnlyByItsId(boolean hasId) {
+    String id = hasId ? ",\"numbers_id\":\"" + (GatewayRig.START_MS - 5000) + "-a\"" : "";
+    while (nextMs < 61_000) {
+      playUntil(nextMs + 1000);
+      if (nextMs < 23_000 || nextMs > 29_000) {
+        send(alive("camera", 0, rig.nowMs(), id));
+      }
+    }
+    assertThat(rig.clearWindows()).contains(0L, 1L, 4L);
+    assertThat(rig.clearWindows().contains(2L)).isEqualTo(hasId);
+  }
+
+  @Test
+  void aLongCountVouchesForAPauseWithoutAnId() {
+    playUntil(21_000);
+    nextMs = 29_000;
+    playUntil(41_000);
+    assertThat(rig.clearWindows()).containsExactly(0L, 1L, 2L, 3L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void concernsThatWereLostAtFirstHoldForAllThatTheSourceHasSaid(boolean reportsAll) {
+    String concerns = ",\"concerns\":[\"position\"" + (reportsAll ? ",\"collect\"]" : "]");
+    playUntil(5000);
+    rig.crashUntil(5100);
+    sayUntil(rig.nowMs() + 1).forEach(this::send);
+    playUntil(15_000);
+    send(alive("main", number, 14_500, concerns));
+    playUntil(21_000);
+    assertThat(rig.log().stream().anyMatch(LinesTest::doubtsFirstPictures)).isEqualTo(!reportsAll);
+  }
+
+  private static boolean doubtsFirstPictures(Event event) {
+    return event.type() == EventType.BLIND
+        && Concerns.of(event).collectionOf("imagery")
+        && event.timeMs() <= GatewayRig.START_MS
+        && event.value() > GatewayRig.START_MS + 10_000;
   }
 
   @Test

@@ -6,8 +6,11 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -34,13 +37,16 @@ public final class RelayState {
     HOLD,
     RELEASE,
     MEMO,
-    SET_BACK
+    SET_BACK,
+    AWAIT_CONCERNS,
+    CONCERNS_CAME
   }
 
   private final Supplier<ByteWriter> journal;
   private final SequencedMap<String, int[]> fingerprints = new LinkedHashMap<>(0);
   private final Deque<byte[]> held = new ArrayDeque<>(0);
   private final Set<String> setBack = new TreeSet<>();
+  private final Map<String, Long> undescribedSinceMs = new TreeMap<>();
   private long heldBytes;
   private byte[] memo = {};
 
@@ -109,6 +115,24 @@ public final class RelayState {
     }
   }
 
+  /** That source was first heard at that time, by a line that was no greeting and named no concerns. */
+  public void awaitConcerns(String source, long sinceMs) {
+    if (undescribedSinceMs.size() < MOST_COUNTS && !undescribedSinceMs.containsKey(source)) {
+      begin(Change.AWAIT_CONCERNS).text(source).varint(sinceMs);
+      undescribedSinceMs.put(source, sinceMs);
+    }
+  }
+
+  /** Ends the wait for that source's concerns, and returns when it began, if it had. */
+  public OptionalLong concernsCame(String source) {
+    Long sinceMs = undescribedSinceMs.remove(source);
+    if (sinceMs == null) {
+      return OptionalLong.empty();
+    }
+    begin(Change.CONCERNS_CAME).text(source);
+    return OptionalLong.of(sinceMs);
+  }
+
   /** What the reader of the robot's messages has noted, or no bytes. Do not change the array. */
   public byte[] memo() {
     return memo;
@@ -131,6 +155,8 @@ public final class RelayState {
       case RELEASE -> release();
       case MEMO -> setMemo(in.blob());
       case SET_BACK -> noteSetBack(in.text(), in.bool());
+      case AWAIT_CONCERNS -> awaitConcerns(in.text(), in.varint());
+      case CONCERNS_CAME -> concernsCame(in.text());
     }
   }
 
@@ -141,7 +167,9 @@ public final class RelayState {
     List<byte[]> lines = List.copyOf(held);
     byte[] noted = memo;
     List<String> wrong = List.copyOf(setBack);
+    Map<String, Long> undescribed = new TreeMap<>(undescribedSinceMs);
     return out -> {
+      out.list(undescribed.entrySet(), (one, to) -> to.text(one.getKey()).varint(one.getValue()));
       out.list(wrong, (source, to) -> to.text(source));
       out.blob(noted).list(lines, (line, to) -> to.blob(line)).varint(counts.size());
       counts.forEach(
@@ -155,6 +183,9 @@ public final class RelayState {
   }
 
   void restore(ByteReader in) {
+    for (int left = in.count(); left > 0; left--) {
+      undescribedSinceMs.put(in.text(), in.varint());
+    }
     setBack.addAll(in.list(ByteReader::text));
     memo = in.blob();
     in.list(ByteReader::blob).forEach(this::hold);

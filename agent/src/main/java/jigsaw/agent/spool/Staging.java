@@ -114,6 +114,10 @@ public final class Staging {
     return relayed;
   }
 
+  public boolean isRelayed() {
+    return relayed != null;
+  }
+
   public int queuedEvents() {
     return queuedEvents;
   }

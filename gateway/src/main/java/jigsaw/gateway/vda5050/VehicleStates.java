@@ -242,7 +242,8 @@ public final class VehicleStates {
       counted.forEach(action -> events.add(at(fix, action)));
       List<Line> lines = new ArrayList<>(events.size());
       for (Event event : events) {
-        lines.add(Line.of(event).numbered(SOURCE, ++lastNumber).concerning(plant.reported()));
+        Line line = Line.of(event).numbered(SOURCE, ++lastNumber).concerning(plant.reported());
+        lines.add(line.countedBy(RelayedInput.OWN_COUNT));
       }
       return lines;
     }

@@ -13,16 +13,23 @@ import tools.jackson.databind.node.ObjectNode;
 /** Sends a gateway's reports to every node of one region, and follows the nodes as they change. */
 public final class GatewayReporter {
   private final Set<Integer> underWay = ConcurrentHashMap.newKeySet();
+  private final ClusterFolder home;
   private final Consumer<String> refusals;
   private NodeRequests requests;
   private long placementVersion;
 
   /** It tells {@code refusals}, on any thread, why a node would not take a report. */
   public GatewayReporter(ClusterFolder home, Consumer<String> refusals) {
+    this.home = home;
     this.refusals = refusals;
     Placement placement = home.latestPlacement();
     requests = new NodeRequests(placement.nodes(), home.trust().sslContext(), "none");
     placementVersion = placement.version();
+  }
+
+  /** After a take-over none of the nodes that it knew is left to name the new ones. */
+  public void followFolder() {
+    learn(home.latestPlacement());
   }
 
   /** It does not wait for the answers. The robot must be one of the gateway's in that region. */

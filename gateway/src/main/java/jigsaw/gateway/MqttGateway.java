@@ -207,8 +207,9 @@ public final class MqttGateway {
     while (!stopsWithin(heardMs == 0 ? GatewayReport.PERIOD_MS / 4 : GatewayReport.PERIOD_MS)) {
       try {
         followRoster();
+        reporters.values().forEach(GatewayReporter::followFolder);
       } catch (InputException e) {
-        log.accept("The roster's change is not followed: " + e.getMessage());
+        log.accept("The folder's change is not followed: " + e.getMessage());
       }
       report();
       long beforeMs = heardMs;

@@ -84,8 +84,9 @@ final class UnreportedActions {
   }
 
   /**
-   * A source's first word on what it reports was lost, so between these times it was taken to report
-   * everything. It has now said otherwise, which holds also for the time that the log has passed.
+   * A source's first word on what it reports was lost, so between these times it was taken to
+   * report everything. It has now said otherwise, which holds also for the time that the log has
+   * passed.
    */
   void doubtWhatWasAssumed(long sinceMs, long untilMs) {
     Concerns reported = reportedAt(untilMs);

@@ -115,7 +115,9 @@ public final class RelayState {
     }
   }
 
-  /** That source was first heard at that time, by a line that was no greeting and named no concerns. */
+  /**
+   * That source was first heard at that time, by a line that was no greeting and named no concerns.
+   */
   public void awaitConcerns(String source, long sinceMs) {
     if (undescribedSinceMs.size() < MOST_COUNTS && !undescribedSinceMs.containsKey(source)) {
       begin(Change.AWAIT_CONCERNS).text(source).varint(sinceMs);

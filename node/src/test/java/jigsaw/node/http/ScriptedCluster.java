@@ -56,11 +56,17 @@ public final class ScriptedCluster implements AutoCloseable {
   public final List<ScriptedNode> nodes = Stream.generate(ScriptedNode::new).limit(3).toList();
   private final Map<Integer, HttpApi> running = new TreeMap<>();
   private final HeldPorts ports = new HeldPorts();
+  private final Mission mission;
 
   public ScriptedCluster(Path temp) {
+    this(temp, MISSION);
+  }
+
+  public ScriptedCluster(Path temp, Mission mission) {
+    this.mission = mission;
     List<Placement.Node> places = Stream.of("n1", "n2", "n3").map(this::place).toList();
     folder =
-        NewFolders.ofCluster(temp.resolve("c"), MISSION, PlacementPlanner.plan(MISSION, places, 1));
+        NewFolders.ofCluster(temp.resolve("c"), mission, PlacementPlanner.plan(mission, places, 1));
     client = new ClusterClient(folder);
     IntStream.range(0, 3).forEach(this::start);
   }
@@ -85,7 +91,7 @@ public final class ScriptedCluster implements AutoCloseable {
             nodes
                 .get(node)
                 .services(
-                    new Configuration(MISSION, folder.placement()),
+                    new Configuration(mission, folder.placement()),
                     name -> new FileDisk(folder.node(node).data().resolve(name))),
             FarCalls.NONE,
             new FreezableHost(new NettyHost(folder.path()), folder.path())));

@@ -17,6 +17,7 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
 import jigsaw.files.text.Json;
 import jigsaw.node.http.request.ApiException;
+import jigsaw.node.http.request.Parameters;
 import jigsaw.node.http.request.Reply;
 import jigsaw.wire.keys.VerifyingKey;
 import tools.jackson.core.JacksonException;
@@ -48,6 +49,7 @@ public final class GatewayBoard {
 
   /** Takes a report that one of the gateway's robots has signed. */
   public void take(Context request, Reply reply) throws IOException {
+    var _ = Parameters.ofAnybody(request);
     Configuration known = current.get();
     long nowMs = clockMs.getAsLong();
     ObjectNode answer = Json.MAPPER.createObjectNode();

@@ -10,10 +10,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import jigsaw.api.configuration.ControlSettings;
 import jigsaw.client.reading.Polling;
 import jigsaw.consensus.GroupStatus;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
 import jigsaw.evidence.query.AgentProblem;
 import jigsaw.evidence.query.AgentStatus;
 import jigsaw.evidence.query.SquadStatus;
@@ -39,7 +42,10 @@ class PrometheusRulesTest {
 
   @Test
   void eachExampleRuleFiresForItsFaultAndNoneForASoundNode(@TempDir Path temp) throws Exception {
-    try (ScriptedCluster cluster = new ScriptedCluster(temp)) {
+    AgentSpec robot = ScriptedCluster.MISSION.agents().getFirst();
+    Mission withGateway = ScriptedCluster.MISSION.withAgents(List.of(robot.withGateway("dock")));
+    try (ScriptedCluster cluster = new ScriptedCluster(temp);
+        ScriptedCluster withSilentGateway = new ScriptedCluster(temp.resolve("g"), withGateway)) {
       ScriptedNode node = cluster.nodes.getFirst();
       node.groups =
           Stream.of(ControlSettings.GROUP_NAME, ShardMember.groupName(0))
@@ -67,13 +73,20 @@ class PrometheusRulesTest {
       awaitShard(cluster, 0);
       assertFires(
           temp,
-          scrape(cluster) + "up{job=\"jigsaw\"} 0",
+          scrape(cluster) + gatewayLines(withSilentGateway) + "up{job=\"jigsaw\"} 0",
           Pattern.compile("alert: (\\w+)")
               .matcher(Files.readString(RULES))
               .results()
               .map(found -> found.group(1))
               .toArray(String[]::new));
     }
+  }
+
+  private static String gatewayLines(ScriptedCluster cluster) {
+    return scrape(cluster)
+        .lines()
+        .filter(line -> line.startsWith("jigsaw_gateway_"))
+        .collect(Collectors.joining("\n", "", "\n"));
   }
 
   private static void awaitShard(ScriptedCluster cluster, int available) {

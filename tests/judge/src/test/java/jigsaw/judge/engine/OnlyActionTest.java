@@ -123,6 +123,14 @@ class OnlyActionTest {
 
   private static Event withoutFix(Event action) {
     return new Event(
-        0, action.timeMs(), action.type(), 0, 0, action.value(), action.label(), "", action.extra());
+        0,
+        action.timeMs(),
+        action.type(),
+        0,
+        0,
+        action.value(),
+        action.label(),
+        "",
+        action.extra());
   }
 }

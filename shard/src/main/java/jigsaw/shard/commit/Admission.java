@@ -84,8 +84,9 @@ final class Admission {
 
   RoutineQueue.Slice takeSlice(long timeMs, long quickestCommitNanos) {
     RoutineQueue.Slice slice = routine.take(timeMs, quickestCommitNanos);
-    routine.noteBacklog(credit.isWanted(), timeMs);
     inFlightWeight += slice.weight();
+    long heldWeight = inFlightWeight + routine.waitingItems();
+    routine.noteBacklog(credit.holdsStripesBack(heldWeight, loop.monotonicNanos()), timeMs);
     credit.onSlice(slice.weight(), inFlightWeight, !routine.hasReports(), loop.monotonicNanos());
     return slice;
   }

@@ -33,6 +33,12 @@ final class ReportCredit {
   /** A stripe that has sent no report for this long takes no share. */
   private static final long ACTIVE_NANOS = 2_000_000_000;
 
+  /** A shard is busy once it holds one part in so many of the whole credit. */
+  private static final int BUSY_DIVISOR = 4;
+
+  /** It stays so for this long, since its line empties whenever the credit is on its way back. */
+  private static final long BUSY_NANOS = 1_000_000_000;
+
   private static final class Sender {
     long heardNanos;
     boolean wantsMore;
@@ -47,6 +53,7 @@ final class ReportCredit {
   private final Map<Source, Sender> stripes = new HashMap<>();
   private long total = FIRST_TOTAL;
   private int wanting;
+  private long busyUntilNanos;
 
   // The present period of measuring.
   private long sinceNanos;
@@ -56,6 +63,7 @@ final class ReportCredit {
   ReportCredit(Pace pace, long nowNanos) {
     this.pace = pace;
     sinceNanos = nowNanos;
+    busyUntilNanos = nowNanos;
   }
 
   void onReport(Source source, boolean wantsMore, long nowNanos) {
@@ -98,21 +106,33 @@ final class ReportCredit {
     ranEmpty = leftNone;
   }
 
-  /** Whether some stripe has reports that wait for credit. */
-  boolean isWanted() {
-    return wanting > 0;
+  /**
+   * Whether some stripe has reports that wait because this shard is busy. A stripe also runs out of
+   * credit if its link is slow, or loses the acknowledgements, but then the shard holds little.
+   *
+   * @param heldWeight that of all which the shard has received and not committed
+   */
+  boolean holdsStripesBack(long heldWeight, long nowNanos) {
+    if (heldWeight >= whole() / BUSY_DIVISOR) {
+      busyUntilNanos = nowNanos + BUSY_NANOS;
+    }
+    return wanting > 0 && nowNanos - busyUntilNanos < 0;
   }
 
   /** Those that want more share the whole, since the others leave most of theirs unused. */
   int of(Source source) {
     Sender sender = stripes.get(source);
-    // A cost that has just been measured counts at once, and not only from the next period.
-    long whole = Math.min(total, mostTotal());
+    long whole = whole();
     long share =
         sender != null && sender.wantsMore
             ? Math.min(whole / wanting, sender.ceiling)
             : Math.min(whole / Math.max(1, stripes.size()), MOST_UNASKED);
     return (int) Math.max(LEAST_EACH, share);
+  }
+
+  /** A cost that has just been measured counts at once, and not only from the next period. */
+  private long whole() {
+    return Math.min(total, mostTotal());
   }
 
   /** Between distant members, twice the line's work may be on its way. */

@@ -142,9 +142,9 @@ final class RoutineQueue {
     return !reports.isEmpty() || !ahead.isEmpty();
   }
 
-  /** Says whether any stripe waits for credit. Call it after each slice. */
-  void noteBacklog(boolean creditIsWanted, long nowMs) {
-    boolean pressed = creditIsWanted || waitingItems() > 0;
+  /** Says whether any stripe's reports wait for this shard. Call it after each slice. */
+  void noteBacklog(boolean stripesWait, long nowMs) {
+    boolean pressed = stripesWait || waitingItems() > 0;
     backlogSinceMs = pressed ? Math.min(backlogSinceMs, nowMs) : NEVER;
   }
 

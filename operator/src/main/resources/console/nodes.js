@@ -45,11 +45,12 @@ function restartWords(covered) {
     : ". Restart no other node yet: it would wait for this one";
 }
 
-/** @param {{tier: string, by_ms: number, caught_up_in_ms?: number}} lag */
-function lagWords({ tier, by_ms: byMs, caught_up_in_ms: leftMs }) {
+/** @param {{tier: string, by_ms: number, waiting: number, caught_up_in_ms?: number}} lag */
+function lagWords({ tier, by_ms: byMs, waiting, caught_up_in_ms: leftMs }) {
   const outlook =
     leftMs === undefined ? "not catching up yet" : `about ${Math.ceil(leftMs / 1000)} s to go`;
-  return `${tier.replace("-", " ")}: ${Math.ceil(byMs / 1000)} s behind, ${outlook}`;
+  const late = `${tier.replace("-", " ")}: ${Math.ceil(byMs / 1000)} s behind`;
+  return waiting === 0 ? late : `${late}, ${outlook}`;
 }
 
 /** @param {Status} status @param {string} [own] the node that served the page @returns {Row[]} */

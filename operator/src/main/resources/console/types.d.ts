@@ -196,7 +196,7 @@ export interface Status {
     others_hold_all?: boolean;
     disk_full?: boolean;
     shortages?: string[];
-    behind?: { tier: string; by_ms: number; caught_up_in_ms?: number }[];
+    behind?: { tier: string; by_ms: number; waiting: number; caught_up_in_ms?: number }[];
     days_left?: number;
     restore_doubt?: string;
   }[];

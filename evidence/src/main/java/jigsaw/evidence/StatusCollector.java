@@ -48,7 +48,7 @@ final class StatusCollector {
 
   void tick() {
     long nowMs = stripe.nowMs();
-    ownLag.tick(nowMs, sessions.lagMs(), this::owedEvents);
+    ownLag.tick(nowMs, sessions.behindMs(), this::owedEvents);
     for (int shard = 0; shard < reports.streams().size(); shard++) {
       if (shard == shardLags.size()) {
         shardLags.add(new BacklogTrend(TierLag.ofShard(shard)));

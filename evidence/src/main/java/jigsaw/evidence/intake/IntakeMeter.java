@@ -45,11 +45,17 @@ final class IntakeMeter {
   private final Probe replay = new Probe();
   private long lagMs;
   private long lagSetMs;
+  private long latestWaitMs;
   private long replayBytes;
 
   /** About how long live frames wait, or 0 while the stripe keeps up. */
   long lagMs() {
     return lagMs;
+  }
+
+  /** The same for operators. What agents are told has a bound, and this has none. */
+  long behindMs() {
+    return lagMs < Timings.MOST_LAG_MS ? lagMs : Math.max(lagMs, latestWaitMs);
   }
 
   /** How far an agent may be ahead of what has been dealt with. */
@@ -84,6 +90,7 @@ final class IntakeMeter {
       waitMs =
           Math.max(waitMs, Math.max(2 * Timings.LEAST_LAG_MS, replayWaitMs - USUAL_REPLAY_WAIT_MS));
     }
+    latestWaitMs = waitMs;
     if (waitMs > Math.max(Timings.BEHIND_MS, lagMs / 2)) {
       lagMs = Math.max(lagMs, Timings.LEAST_LAG_MS);
       while (lagMs < Math.min(waitMs, Timings.MOST_LAG_MS)) {

@@ -230,6 +230,11 @@ public final class Sessions {
     return notices.meter.lagMs();
   }
 
+  /** The lag as operators see it, which has no upper bound. */
+  public long behindMs() {
+    return notices.meter.behindMs();
+  }
+
   /** Takes for how long the polled links have waited to be read. */
   public void tick(long unreadMs) {
     long nowMs = stripe.nowMs();

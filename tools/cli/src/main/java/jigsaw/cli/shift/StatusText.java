@@ -343,11 +343,17 @@ public final class StatusText {
   private static String behind(JsonNode lag) {
     String tier = lag.path("tier").asString();
     boolean squads = tier.equals("squads");
-    return "%s BEHIND by %s, with %d %s waiting, and %s"
+    String name = squads ? "its squads are" : tier.replace('-', ' ') + " is";
+    String late = name + " BEHIND by " + seconds(lag.path("by_ms"));
+    long waiting = lag.path("waiting").asLong();
+    if (waiting == 0) {
+      // Live work is slow, or has just been. With no backlog, there is none to catch up with.
+      return late;
+    }
+    return "%s, with %d %s waiting, and %s"
         .formatted(
-            squads ? "its squads are" : tier.replace('-', ' ') + " is",
-            seconds(lag.path("by_ms")),
-            lag.path("waiting").asLong(),
+            late,
+            waiting,
             squads ? "events" : "facts",
             lag.has("caught_up_in_ms")
                 ? "should have caught up in " + seconds(lag.get("caught_up_in_ms"))

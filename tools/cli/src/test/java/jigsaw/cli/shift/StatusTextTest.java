@@ -18,6 +18,23 @@ class StatusTextTest {
   }
 
   @Test
+  void itSaysWhichTierIsBehindAndSpeaksOfCatchingUpOnlyWithABacklog() {
+    String status =
+        """
+        {"nodes":[{"node":"n1","state":"serving","behind":[
+           {"tier":"squads","by_ms":1000,"waiting":0},
+           {"tier":"shard-0","by_ms":4000,"waiting":9000,"caught_up_in_ms":1500},
+           {"tier":"shard-1","by_ms":20450,"waiting":947}]}]}
+        """;
+
+    assertThat(String.join("|", new StatusText().lines(Json.MAPPER.readTree(status))))
+        .contains(
+            "its squads are BEHIND by 1.0 s; ",
+            "shard 0 is BEHIND by 4.0 s, with 9000 facts waiting, and should have caught up in 1.5",
+            "shard 1 is BEHIND by 20.5 s, with 947 facts waiting, and not catching up yet");
+  }
+
+  @Test
   void itNamesWhatIsAwaitedAndEscapesWhatAnAgentWrote() {
     String status =
         """

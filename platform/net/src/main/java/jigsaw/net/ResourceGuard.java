@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import jigsaw.wire.Timings;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +40,12 @@ public final class ResourceGuard {
 
   /** Agents are kept this long from files that were freed for other work. */
   private static final long HELD_FOR_MS = 10_000;
+
+  /** So many unused links are closed in {@link #RECOUNT_MS}. Each costs a later handshake. */
+  private static final int MOST_UNUSED_CLOSED = 8;
+
+  /** An agent's connection. Any thread may ask for how long it has been silent, or close it. */
+  public record AgentLink(LongSupplier silentMs, Runnable close) {}
 
   /** Who asks for a connection. */
   public enum Caller {
@@ -73,8 +81,8 @@ public final class ResourceGuard {
 
   private final Map<Shortage, Long> lastMetMs = new EnumMap<>(Shortage.class);
 
-  /** What closes each agent's connection, oldest first. */
-  private final SequencedSet<Runnable> agents = new LinkedHashSet<>();
+  /** The oldest is first. */
+  private final SequencedSet<AgentLink> agents = new LinkedHashSet<>();
 
   /** As last counted, plus the connections since. Those that have closed since are still in it. */
   private long openFiles;
@@ -83,6 +91,7 @@ public final class ResourceGuard {
   private long countedMs;
   private long heldFiles;
   private long heldUntilMs = Long.MIN_VALUE;
+  private long nextUnusedSearchMs = Long.MIN_VALUE;
 
   ResourceGuard(Gauges gauges) {
     this.gauges = gauges;
@@ -98,14 +107,37 @@ public final class ResourceGuard {
     recountIfDue();
     if (lacksFilesFor(caller)) {
       note(Shortage.FILES);
-      return false;
-    }
-    if (caller == Caller.AGENT && (isHeapFull || agents.size() >= mostAgentsInHeap())) {
+    } else if (caller == Caller.AGENT && (isHeapFull || agents.size() >= mostAgentsInHeap())) {
       note(Shortage.MEMORY);
-      return false;
+    } else {
+      openFiles++;
+      return true;
     }
-    openFiles++;
-    return true;
+    if (caller == Caller.AGENT) {
+      closeUnusedLinks();
+    }
+    return false;
+  }
+
+  /**
+   * Agents that came first would otherwise keep their standbys for good, while others have no link
+   * at all. Those call much more often than one that lacks a standby, so they get the room.
+   */
+  private void closeUnusedLinks() {
+    long nowMs = gauges.monotonicMs().getAsLong();
+    if (nowMs < nextUnusedSearchMs) {
+      return;
+    }
+    nextUnusedSearchMs = nowMs + RECOUNT_MS;
+    List<AgentLink> unused =
+        agents.stream()
+            .filter(link -> link.silentMs.getAsLong() >= Timings.LINK_UNUSED_MS)
+            .limit(MOST_UNUSED_CLOSED)
+            .toList();
+    for (AgentLink link : unused) {
+      agents.remove(link);
+      link.close.run();
+    }
   }
 
   /** Whether agents are refused for lack of files, so that any which can be spared should go. */
@@ -144,12 +176,12 @@ public final class ResourceGuard {
   }
 
   /** Counts an agent's connection, and may later close it to win back the reserve. */
-  public synchronized void add(Runnable closeAgent) {
-    agents.add(closeAgent);
+  public synchronized void add(AgentLink link) {
+    agents.add(link);
   }
 
-  public synchronized void remove(Runnable closeAgent) {
-    agents.remove(closeAgent);
+  public synchronized void remove(AgentLink link) {
+    agents.remove(link);
   }
 
   /**
@@ -213,7 +245,7 @@ public final class ResourceGuard {
 
   private void closeNewestAgents(long count) {
     for (long left = count; left > 0 && !agents.isEmpty(); left--) {
-      agents.removeLast().run();
+      agents.removeLast().close.run();
     }
   }
 

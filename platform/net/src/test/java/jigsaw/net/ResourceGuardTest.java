@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import jigsaw.net.ResourceGuard.Caller;
+import jigsaw.wire.Timings;
 import org.junit.jupiter.api.Test;
 
 class ResourceGuardTest {
@@ -15,6 +17,7 @@ class ResourceGuardTest {
   private long openFiles = 200;
   private long liveBytes;
   private long nowMs;
+  private IntToLongFunction silentMs = _ -> 0;
   private ResourceGuard guard = withFiles(1000);
 
   @Test
@@ -55,6 +58,22 @@ class ResourceGuardTest {
 
     assertThat(guard.admits(Caller.AGENT)).isFalse();
     assertThat(closed).hasSize(200).allMatch(agent -> agent >= 350);
+  }
+
+  @Test
+  void standbysGiveWayAFewAtATimeToAnAgentThatIsRefused() {
+    admitAll(Caller.AGENT);
+    silentMs = link -> link % 2 == 0 ? Timings.AGENT_HEARTBEAT_MS : Timings.LINK_UNUSED_MS;
+    nowMs += 1000;
+
+    assertThat(guard.admits(Caller.AGENT)).isFalse();
+    assertThat(guard.admits(Caller.AGENT)).isFalse();
+    assertThat(closed).containsExactly(1, 3, 5, 7, 9, 11, 13, 15);
+
+    openFiles -= closed.size();
+    nowMs += 1000;
+    assertThat(guard.admits(Caller.AGENT)).isTrue();
+    assertThat(closed).hasSize(8);
   }
 
   @Test
@@ -127,7 +146,7 @@ class ResourceGuardTest {
       int number = admitted++;
       openFiles++;
       if (caller == Caller.AGENT) {
-        guard.add(() -> closed.add(number));
+        guard.add(new ResourceGuard.AgentLink(() -> silentMs.applyAsLong(number), () -> closed.add(number)));
       }
     }
     return admitted;

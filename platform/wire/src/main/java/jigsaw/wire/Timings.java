@@ -25,6 +25,9 @@ public final class Timings {
   /** The same for a standby while all is well. Each ping wakes its node, for one answer. */
   public static final long STANDBY_HEARTBEAT_MS = 20_000;
 
+  /** An agent's link that has been silent for this long is a standby, or is jammed. */
+  public static final long LINK_UNUSED_MS = 10_000;
+
   /** How often an agent pings a link that does not answer. */
   public static final long PROBE_INTERVAL_MS = 2000;
 
@@ -157,6 +160,9 @@ public final class Timings {
     require(PROBE_INTERVAL_MS < AGENT_HEARTBEAT_MS, "a suspect link is asked more often");
     require(3 * AGENT_HEARTBEAT_MS < LINK_IDLE_MS, "a quiet link outlives two late heartbeats");
     require(STANDBY_HEARTBEAT_MS + STALL_MS < LINK_IDLE_MS, "a standby outlives a late heartbeat");
+    require(
+        AGENT_HEARTBEAT_MS + ACK_HOLD_MS < LINK_UNUSED_MS && LINK_UNUSED_MS < STANDBY_HEARTBEAT_MS,
+        "a standby can be told from a quiet agent's active link");
     require(ACCUSE_AGAIN_MS < HOLD_DOWN_MS, "a peer can be named again before agents return");
     require(BROKEN_SPREAD_MS < HOLD_DOWN_MS, "agents have a standby before they move again");
   }

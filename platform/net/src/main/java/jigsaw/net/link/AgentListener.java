@@ -66,9 +66,11 @@ public final class AgentListener {
 
   /** Call it on the loop at which the connection stays. */
   private static Link counted(Connection connection) {
-    Runnable close = () -> connection.loop().execute(connection::breakOff);
-    ResourceGuard.ofProcess().add(close);
-    connection.afterClose(() -> ResourceGuard.ofProcess().remove(close));
+    ResourceGuard.AgentLink link =
+        new ResourceGuard.AgentLink(
+            connection::silentMs, () -> connection.loop().execute(connection::breakOff));
+    ResourceGuard.ofProcess().add(link);
+    connection.afterClose(() -> ResourceGuard.ofProcess().remove(link));
     return connection;
   }
 }

@@ -30,6 +30,7 @@ final class Connection implements Link, SocketPipe.Reader, Framing.Sink {
   private final Framing framing = new Framing();
   private @Nullable TlsSession tls;
   private volatile NettyLoop loop;
+  private volatile long heardNanos;
   private Handler handler;
   private Runnable afterClose = () -> {};
   private int maxFrameBytes = Greeting.MAX_FIRST_FRAME_BYTES;
@@ -175,6 +176,11 @@ final class Connection implements Link, SocketPipe.Reader, Framing.Sink {
     return pipe.queuedBytes();
   }
 
+  /** How long ago it last read anything. Any thread may call this, once it has read. */
+  long silentMs() {
+    return (loop.monotonicNanos() - heardNanos) / 1_000_000;
+  }
+
   @Override
   public byte[] binding() {
     return binding.clone();
@@ -231,6 +237,7 @@ final class Connection implements Link, SocketPipe.Reader, Framing.Sink {
     LinkBuffers buffers = LinkBuffers.of(loop);
     TlsSession session = Objects.requireNonNull(tls);
     buffers.encryptedIn.flip();
+    heardNanos = loop.monotonicNanos();
     try {
       int count = 0;
       while (!closed && (count = session.decrypt(buffers)) >= 0) {

@@ -64,6 +64,22 @@ class OldEvidenceTest {
   }
 
   @Test
+  void aLiveRepeatThatFindsTheReplayStreamFullGoesOnOnceThatHasRoom() {
+    EventBatch repeat = storePast().slice(2, 11);
+    TestLink link = cluster.connect(0, 0);
+    IntStream.of(1, 2).forEach(node -> cluster.node(node).disk().holdSyncs(500));
+    // Each link has credit for a twelfth of what the stream takes.
+    for (long first = 1; first < 20 * 8000; first += 8000) {
+      cluster.connect(1, 0).replay(TestCluster.positions(1, first, first + 7999));
+      world.runFor(5);
+    }
+
+    link.send(repeat);
+
+    cluster.await(() -> link.hasAck(repeat), 3000);
+  }
+
+  @Test
   void aPeersRepairHoldsUpNoLiveEvent() {
     storePast();
     cluster.node(2).crash();

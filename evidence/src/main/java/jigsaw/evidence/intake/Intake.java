@@ -70,6 +70,8 @@ final class Intake {
     }
   }
 
+  private static final Route[] ROUTES = Route.values();
+
   /** How far ahead of this node's clock input may be dated and still count as due. */
   static final long CLOCK_SKEW_MS = 100;
 
@@ -192,6 +194,15 @@ final class Intake {
     if (!stepQueued && canStep()) {
       stepQueued = true;
       stripe.scheduler().defer(priority, this::step);
+    }
+  }
+
+  /** Two routes share each stream, and one that has nothing under way hears of no finished entry. */
+  private void offerRoom() {
+    for (Route each : ROUTES) {
+      if (each.priority == priority) {
+        routes.apply(each).queueStep();
+      }
     }
   }
 
@@ -491,7 +502,7 @@ final class Intake {
       }
       overtakingBytes -= route == Route.OVERTAKING ? entry.length() : 0;
       release(session, entry.creditBytes, entry.urgent);
-      queueStep();
+      offerRoom();
     }
   }
 

@@ -159,6 +159,34 @@ class ReplicationTest {
   }
 
   @Test
+  void theirShareOfTheLiveStreamIsSmallAndGrowsWithIt() {
+    long alone = urgentBacklogUnderWay(cluster, 0);
+    long besideOthers = urgentBacklogUnderWay(new TestCluster(4), 2000);
+
+    // Each of these events takes about four bytes.
+    assertThat(alone).isBetween(3500L, 5000L);
+    assertThat(besideOthers - alone).isBetween(3500L, 4500L);
+  }
+
+  /** How many of one squad's 12,000 such events a node takes while it can make no second copy. */
+  private static long urgentBacklogUnderWay(TestCluster cluster, int liveEventsEach) {
+    List<TestLink> links = List.of(cluster.connect(0, 0), cluster.connect(1, 0));
+    IntStream.of(1, 2).forEach(node -> cluster.node(node).disk().holdSyncs(1000));
+    for (int agent = 0; agent < 2 && liveEventsEach > 0; agent++) {
+      links.get(agent).send(positions(agent, 10_001, 10_000 + liveEventsEach));
+    }
+    cluster.world.runFor(5);
+    for (int agent = 0; agent < 2; agent++) {
+      for (long first = 1; first < 6000; first += 500) {
+        EventBatch batch = positions(agent, first, first + 499);
+        links.get(agent).sendFrame(new FromAgent.Events(Lane.REPLAY, true, batch).encode());
+      }
+    }
+    cluster.world.runFor(50);
+    return cluster.counter(0, Counters.Name.EVENTS_FROM_AGENTS) - 2L * liveEventsEach;
+  }
+
+  @Test
   void aSlowPartnerIsSentNothingTwice() {
     long healthyBytes = bytesToPeersForAReplay(cluster);
     TestCluster slowed = new TestCluster(4);

@@ -17,6 +17,7 @@ import jigsaw.evidence.context.Counters;
 import jigsaw.evidence.report.Reports;
 import jigsaw.evidence.store.format.EncodedBatch;
 import jigsaw.host.sim.World;
+import jigsaw.wire.Timings;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.Lane;
 import jigsaw.wire.report.FromShard;
@@ -51,6 +52,25 @@ class ReportingTest {
   void aPieceThatIsNotUrgentLeavesWithinTheBound() {
     cluster.connect(0, 0).send(cluster.emission(0, 1, 100));
     cluster.await(() -> shard.hasViolation(0), 250);
+  }
+
+  /** It waits for a poll, for its receiver's round, and for the primary's batch. */
+  @ParameterizedTest
+  @ValueSource(ints = {25, 50, 75, 100})
+  void soDoesOneOnAPolledLinkToANodeWhoseRoundsAreOutOfStep(int pauseMs) {
+    for (int phaseMs = 0; phaseMs < Timings.STRIPE_ROUND_MS; phaseMs += 25) {
+      TestCluster fresh = new TestCluster(4);
+      TestLink link = fresh.connect(0, 2);
+      link.sendFrame(new FromAgent.Polling(true).encode());
+      fresh.node(2).pause();
+      fresh.world.runFor(pauseMs);
+      fresh.node(2).resume();
+      fresh.world.runFor(1500 + phaseMs);
+
+      link.send(fresh.emission(0, 1, 100));
+
+      fresh.await(() -> fresh.shard.hasViolation(0), 250);
+    }
   }
 
   @ParameterizedTest
@@ -110,18 +130,30 @@ class ReportingTest {
     assertThat(quick.hotRules).isZero();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 35, 70})
-  void aPieceThatAJamHeldUpDoesNotWaitForUrgentReportsToEnd(int phaseMs) {
-    EventBatch piece = cluster.emission(0, 1, 100);
-    world.runFor(5000 + phaseMs);
-    TestLink link = cluster.connect(0, 0);
-    cluster.node(4).pause();
-    cluster.connect(1, 0).sendUrgent(cluster.emission(1, 1, 1));
-    world.runFor(5);
-    link.replay(piece);
-    world.runFor(50);
-    assertThat(cluster.counter(0, Counters.Name.FACTS_REPORTED)).isEqualTo(2);
+  /**
+   * If a routine batch leaves between the urgent piece and the late one, that waits for its commit,
+   * or for the next batch. So the test tries every phase, and counts those.
+   */
+  @Test
+  void aPieceThatAJamHeldUpDoesNotWaitForUrgentReportsToEnd() {
+    int behindABatch = 0;
+    for (int phaseMs = 0; phaseMs < Timings.REPORT_BATCH_MS; phaseMs += 5) {
+      TestCluster fresh = new TestCluster(4);
+      EventBatch piece = fresh.emission(0, 1, 100);
+      fresh.world.runFor(5000 + phaseMs);
+      TestLink link = fresh.connect(0, 0);
+      fresh.node(4).pause();
+      fresh.connect(1, 0).sendUrgent(fresh.emission(1, 1, 1));
+      fresh.world.runFor(5);
+      link.replay(piece);
+      fresh.world.runFor(50);
+      if (fresh.counter(0, Counters.Name.FACTS_REPORTED) == 1) {
+        behindABatch++;
+        fresh.world.runFor(Timings.REPORT_BATCH_MS + Timings.STRIPE_TICK_MS - 50);
+      }
+      assertThat(fresh.counter(0, Counters.Name.FACTS_REPORTED)).as("at %d", phaseMs).isEqualTo(2);
+    }
+    assertThat(behindABatch).isLessThanOrEqualTo(2);
   }
 
   @Test

@@ -34,6 +34,7 @@ class OtherClientTest {
   private final Loop stripe = host.newLoop("stripe");
   private final Random random = new Random(11);
   private final BlockingQueue<Link> accepted = new LinkedBlockingQueue<>();
+  private final BlockingQueue<byte[]> heard = new LinkedBlockingQueue<>();
   private final BlockingQueue<String> ends = new LinkedBlockingQueue<>();
   private boolean garbles;
   private int port;
@@ -55,6 +56,7 @@ class OtherClientTest {
               return new Link.Handler() {
                 @Override
                 public void onFrame(byte[] frame) {
+                  heard.add(frame);
                   link.send(frame);
                 }
 
@@ -78,6 +80,37 @@ class OtherClientTest {
       }
     }
     assertThat(next(ends)).isEqualTo("closed");
+  }
+
+  @Test
+  void linksThatShareALoopKeepTheirHalfReadFramesApart() throws Exception {
+    try (SSLSocket one = connect();
+        SSLSocket other = connect()) {
+      byte[] frame = randomBytes(40_000);
+      byte[] framed = new ByteWriter().blob(frame).toBytes();
+      // The first piece ends within the frame's length.
+      for (int at = 0, piece = 1; at < framed.length; at += piece, piece *= 3) {
+        one.getOutputStream().write(framed, at, Math.min(piece, framed.length - at));
+        byte[] between = randomBytes(piece);
+        send(other, between);
+        assertThat(receive(other)).isEqualTo(between);
+      }
+
+      assertThat(receive(one)).isEqualTo(frame);
+    }
+  }
+
+  @Test
+  void aClientThatClosesOnlyItsOwnHalfIsHeardToTheEndAndThenClosed() throws Exception {
+    try (SSLSocket client = connect()) {
+      next(accepted);
+      byte[] frame = randomBytes(100);
+      send(client, frame);
+      client.shutdownOutput();
+
+      assertThat(next(heard)).isEqualTo(frame);
+      assertThat(next(ends)).isEqualTo("closed");
+    }
   }
 
   @Test

@@ -14,5 +14,5 @@ An independent tester (a model) reproduced it on real processes, with room for 3
 | Have the agent say in its Hello that it has no link | No. A full node refuses before the handshake, and older agents would not say so |
 | **A node that refuses an agent closes links that have been silent for 10 s** | Built. An active link speaks at least every 7 s, and a settled standby every 20. An agent with no link calls several times as often as one that lacks a standby, so it gets the room |
 
-In the same run the agent was then back about 25 s after its radio. A new standby is pinged every 7 s for its first 12, so it takes that long to be seen as unused.
+In the same run the agent was then back about 30 s after its radio. A new standby is pinged every 7 s at first, so it takes about 25 s to be seen as unused.
 Agents of 0.7.0 ping their standbys every 7 s, so theirs do not give way.

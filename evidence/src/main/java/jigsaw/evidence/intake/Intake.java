@@ -197,7 +197,9 @@ final class Intake {
     }
   }
 
-  /** Two routes share each stream, and one that has nothing under way hears of no finished entry. */
+  /**
+   * Two routes share each stream, and one that has nothing under way hears of no finished entry.
+   */
   private void offerRoom() {
     for (Route each : ROUTES) {
       if (each.priority == priority) {

@@ -146,7 +146,9 @@ class ResourceGuardTest {
       int number = admitted++;
       openFiles++;
       if (caller == Caller.AGENT) {
-        guard.add(new ResourceGuard.AgentLink(() -> silentMs.applyAsLong(number), () -> closed.add(number)));
+        guard.add(
+            new ResourceGuard.AgentLink(
+                () -> silentMs.applyAsLong(number), () -> closed.add(number)));
       }
     }
     return admitted;

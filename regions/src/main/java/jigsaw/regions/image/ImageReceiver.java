@@ -44,7 +44,7 @@ public final class ImageReceiver {
       act(step);
     }
     image.stamp().ifPresent(reply::setHeld);
-    return reply.setSerial(step.getSerial()).build();
+    return reply.setSerial(step.getSerial()).setTakesZstd(PackedChanges.usesZstd()).build();
   }
 
   private void act(ImageStep step) {

@@ -60,6 +60,7 @@ public final class ImageSender {
   private long heardMs;
   private long caughtUpMs;
   private String refusal = "";
+  private boolean keeperTakesZstd;
   private ImageStamp held = ImageStamp.getDefaultInstance();
 
   private record Session(StepWindow window, OwedBytes owed) {}
@@ -123,6 +124,7 @@ public final class ImageSender {
   }
 
   private void goOn(Session open, ImageReply reply) {
+    keeperTakesZstd = reply.getTakesZstd();
     if (state == State.COMPARING) {
       reply.getListing().getFilesList().forEach(open.owed::credit);
       if (!reply.getListing().getLast()) {
@@ -155,7 +157,7 @@ public final class ImageSender {
         ImageStep.Builder step = ImageStep.newBuilder();
         open.window.add(
             part.packs()
-                ? step.setPackedChanges(PackedChanges.pack(part.changes()))
+                ? step.setPackedChanges(PackedChanges.pack(part.changes(), keeperTakesZstd))
                 : step.setChanges(part.changes()));
       }
       if (part.endsCut()) {

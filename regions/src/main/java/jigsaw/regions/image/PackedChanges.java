@@ -2,6 +2,7 @@ package jigsaw.regions.image;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.util.Native;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
@@ -14,9 +15,13 @@ import java.util.zip.InflaterInputStream;
 import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.schema.image.ImageChanges;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Compresses changes. Logs grow by zeros, and those then cost the link nothing. */
 final class PackedChanges {
+  private static final Logger LOG = LoggerFactory.getLogger(PackedChanges.class);
+
   /** It packs a journal as tightly as Deflate's quickest level, in a quarter of the time. */
   private static final int ZSTD_LEVEL = 1;
 
@@ -25,10 +30,30 @@ final class PackedChanges {
 
   private static final int MOST_BYTES = 2 * OwedBytes.PART_BYTES;
 
+  /** It is unpacked into the temporary folder, where some hosts let no program run. */
+  private static final class ZstdLibrary {
+    static final boolean IS_LOADED = load();
+
+    private static boolean load() {
+      try {
+        Native.load();
+        return true;
+      } catch (LinkageError e) {
+        LOG.info("Mirrors are deflated, which takes four times as long as zstd: {}", e.toString());
+        return false;
+      }
+    }
+  }
+
   private PackedChanges() {}
 
-  static ByteString pack(ImageChanges changes) {
-    if (FormatChange.ZSTD_MIRRORS.isInUse()) {
+  /** Whether this node may send and take zstd frames. */
+  static boolean usesZstd() {
+    return FormatChange.ZSTD_MIRRORS.isInUse() && ZstdLibrary.IS_LOADED;
+  }
+
+  static ByteString pack(ImageChanges changes, boolean keeperTakesZstd) {
+    if (keeperTakesZstd && usesZstd()) {
       return UnsafeByteOperations.unsafeWrap(Zstd.compress(changes.toByteArray(), ZSTD_LEVEL));
     }
     ByteString.Output packed = ByteString.newOutput();

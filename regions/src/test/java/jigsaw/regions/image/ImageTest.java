@@ -3,6 +3,7 @@ package jigsaw.regions.image;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.nio.ByteBuffer;
@@ -18,6 +19,7 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.bytes.Release;
 import jigsaw.host.Disk;
 import jigsaw.host.DiskFile;
 import jigsaw.host.Forwarding;
@@ -54,6 +56,8 @@ class ImageTest {
     long sentBytes;
     long heldMs;
     int cuts;
+    int zstdSteps;
+    boolean keeperHasZstd = true;
     @Nullable TrackedHost data;
 
     Rig(long seed) {
@@ -147,7 +151,10 @@ class ImageTest {
               host.newWorker("keeper"),
               (_, _, bytes) -> {
                 ImageStep step = parse(ImageStep.parser(), bytes);
-                host.peers().send(0, "replies", receiver.take(step).toByteArray());
+                ImageReply.Builder reply = receiver.take(step).toBuilder();
+                reply.setTakesZstd(reply.getTakesZstd() && keeperHasZstd);
+                host.peers().send(0, "replies", reply.build().toByteArray());
+                zstdSteps += step.getPackedChanges().startsWith(ByteString.fromHex("28b5")) ? 1 : 0;
                 cuts += step.hasCut() ? 1 : 0;
                 check(image);
               });
@@ -311,6 +318,27 @@ class ImageTest {
     assertThat(rig.keeper.disk().usedBytes()).isEqualTo(usedBytes);
     rig.keeper.disk().mend();
     rig.awaitEqual();
+  }
+
+  @Test
+  void zstdGoesOnlyToAKeeperThatTakesIt() {
+    Release finalized = new Release("test", Release.current().newestFormat());
+    finalized.use(finalized.newestFormat());
+    finalized.run(
+        () -> {
+          Rig rig = new Rig(6);
+          rig.world.runFor(2000);
+          assertThat(rig.zstdSteps).isPositive();
+          rig.awaitEqual();
+
+          rig.keeperHasZstd = false;
+          rig.keeper.restart();
+          rig.awaitEqual();
+          rig.zstdSteps = 0;
+          rig.edit(host -> host.disk("raft").replace("log", rig.noise(1000)));
+          rig.awaitEqual();
+          assertThat(rig.zstdSteps).isZero();
+        });
   }
 
   @Test

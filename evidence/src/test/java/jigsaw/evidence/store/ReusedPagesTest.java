@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class ReusedPagesTest {
   private static final int AGENTS = 3;
   private static final int BATCH_EVENTS = 300;
-  private static final int LAST_SEQ = 60 * BATCH_EVENTS;
+  private static final int LAST_SEQ = 150 * BATCH_EVENTS;
 
   @Test
   void whatIsReadDuringCompactionOrKeptBeyondItStaysAsItWasWritten() {

@@ -44,6 +44,13 @@ an account may be damaged, so an agent with two accounts gets no notes, and dama
 
 We first let the loop read the segment that recovery had just written, as it does after a compaction. `OldEvidenceTest` showed that such a journal can be old, and that was taken out.
 
+A note says only that two machines once synced the batch, as a checkpoint does. A repeat is still acknowledged only on a fresh answer, so a peer that has since lost its disk is not counted.
+
+## zstd needs a fallback
+
+Its native library is unpacked into the temporary folder. An independent tester (a model) gave one region's nodes a folder that could not be written, and all three halted at their first step.
+In an upgrade that would have come just after the finalize, with no way back. Now the keeper says whether it takes zstd, and Deflate stays for the hosts that cannot.
+
 ## The heap
 
 A generation was one array that doubled. Each read kept a view of every batch of its agent, and each view kept the array of its day. The last generation stayed too.

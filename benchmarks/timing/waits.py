@@ -42,8 +42,10 @@ def quantile(values: Sequence[float], share: float) -> float:
 
 
 def read_waits(path: Path, stamps: Stamps) -> list[Wait]:
+    """Leaves out places that regions share, since the way across a border has no stamps."""
     with path.open() as file:
-        return [cut(row, stamps) for row in csv.DictReader(file) if row["kind"] == "live"]
+        rows = [row for row in csv.DictReader(file) if row["border"] == "false"]
+    return [cut(row, stamps) for row in rows if row["kind"] == "live"]
 
 
 def cut(row: dict[str, str], stamps: Stamps) -> Wait:

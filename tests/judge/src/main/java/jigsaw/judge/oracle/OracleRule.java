@@ -145,12 +145,17 @@ public final class OracleRule {
   /** What the event surely adds to a budget. */
   public long leastAmount(Event event) {
     long most = mostAmount(event);
-    return most == 0
-            || most == ANY_AMOUNT
-            || where.entrySet().stream()
-                .anyMatch(one -> !one.getValue().equals(field(event, one.getKey())))
-        ? 0
-        : most;
+    return most == 0 || most == ANY_AMOUNT || !hasWantedFields(event) ? 0 : most;
+  }
+
+  /** A zone that covers the whole fleet asks this billions of times, so it is a plain loop. */
+  private boolean hasWantedFields(Event event) {
+    for (Map.Entry<String, String> wanted : where.entrySet()) {
+      if (!wanted.getValue().equals(field(event, wanted.getKey()))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** The most that it can add, whatever its missing or doubtful fields would have said. */

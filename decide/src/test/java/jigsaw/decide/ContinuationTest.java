@@ -236,6 +236,25 @@ class ContinuationTest implements FoldSink, EventSource {
     assertThat(demand).isEqualTo(spare == 0 ? Demands.SQUADS_ONLY : Demands.NO_DEMAND);
   }
 
+  /** A burst earns its shares only three seconds later, when no fact makes the shard look again. */
+  @ParameterizedTest
+  @ValueSource(longs = {3000, 4000, 5000, 6000})
+  void aZoneThatIsQuietAfterABurstStillDemandsWhatCouldBeHeldOfTheNext(long pauseMs) {
+    for (int i = 0; i < 800; i++) {
+      emit(1000 + i, 100);
+    }
+    for (long afterMs = 1900; afterMs <= 1000 + pauseMs; afterMs += 100) {
+      decider.decide(Field.START_MS + afterMs);
+      var _ = decider.hints().demands();
+    }
+    for (int i = 0; i < 200; i++) {
+      emit(1000 + pauseMs, 100);
+    }
+
+    assertThat(heldTotals()).hasSize(1);
+    assertThat(decider.hints().demands().places().contains(ZONES, 0)).isTrue();
+  }
+
   @Test
   void aZoneDemandsItsTotalsWhileAFewMoreLargeEmissionsWouldBreakIt() {
     emit(1000, 30_000);

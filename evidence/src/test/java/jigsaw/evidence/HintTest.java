@@ -3,6 +3,7 @@ package jigsaw.evidence;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventBatch;
 import jigsaw.wire.agent.ToAgent;
@@ -56,6 +57,26 @@ class HintTest {
 
     cluster.connect(2, 0).sendUrgent(cluster.emission(2, 1, 100_000 - 1000));
     cluster.await(() -> cluster.shard.hasViolation(0), 20);
+  }
+
+  @Test
+  void aSmallBurstThatFollowsALargerOneBreaksTheBudgetAtOnce() {
+    TestCluster cluster = new TestCluster(1, List.of(), 100_000);
+    TestLink link = cluster.connect(0, 0);
+    cluster.world.runFor(1000 - cluster.world.wallMs() % 1000);
+    link.send(burst(cluster, 1, 800));
+    cluster.world.runFor(4000);
+
+    link.send(burst(cluster, 801, 1000));
+    cluster.await(() -> cluster.shard.hasViolation(0), 250);
+  }
+
+  private static EventBatch burst(TestCluster cluster, long first, long last) {
+    return new EventBatch(
+        0,
+        LongStream.rangeClosed(first, last)
+            .mapToObj(seq -> cluster.emission(0, seq, 100).events().getFirst())
+            .toList());
   }
 
   @Test

@@ -17,6 +17,9 @@ final class SquadLeeway {
   /** So many seconds may be held back at once, the present one among them. */
   static final int HELD_SECONDS = ZoneLeeway.NEWEST_SECONDS_AGO;
 
+  /** So many seconds after an emission, the shares that it has earned are at their greatest. */
+  static final int PEAK_SECONDS = ZoneLeeway.NEWEST_SECONDS_AGO + HELD_SECONDS - 1;
+
   private static final long LEAST_LOOKBACK_MS = ZoneLeeway.LEAST_LOOKBACK_MS + 1000 * HELD_SECONDS;
 
   private SquadLeeway() {}
@@ -42,5 +45,16 @@ final class SquadLeeway {
       most = Amounts.plus(most, shareOf(second - ago, sums));
     }
     return most;
+  }
+
+  /**
+   * A quick bound on the squads' and the agents' shares together, during that second or a later
+   * one. An emission counts towards the share of each held second, and towards its agent's.
+   */
+  static long boundOnAllShares(long second, LongBinaryOperator sums) {
+    long oldest = second + 1 - HELD_SECONDS - ZoneLeeway.OLDEST_SECONDS_AGO;
+    return Amounts.times(
+        sums.applyAsLong(oldest, second + 1),
+        Math.ceilDiv(HELD_SECONDS + 1, ZoneLeeway.SHARE_DIVISOR));
   }
 }

@@ -354,8 +354,9 @@ final class ZoneState implements PlaceState, Outlook {
     long used = usedBy(atMs / 1000);
     if (used >= budget || !isNear(used, second)) {
       // Were totals still held when a large emission came, asking for them would cost a round trip.
-      long unseen = Amounts.plus(mostHeldBySquads(second), anticipatedBy(second + 1));
-      return isNear(Amounts.plus(used, unseen), second) ? Demands.SQUADS_ONLY : Demands.NO_DEMAND;
+      return mayComeNearUnseen(Amounts.plus(used, anticipatedBy(second + 1)), second)
+          ? Demands.SQUADS_ONLY
+          : Demands.NO_DEMAND;
     }
     // What agents have sent in routine frames, or will before a new hint comes, is unseen too.
     long room = roomBeside(used) - rateIn(second);
@@ -371,9 +372,33 @@ final class ZoneState implements PlaceState, Outlook {
   /** Whether so much more would change what it demands, or find it hot. */
   private boolean mayDemandWith(long more, long second) {
     long used = usedBy(second);
-    long withHeld = Amounts.plus(used, mostHeldBySquads(second));
-    return isNear(Amounts.plus(withHeld, more), second)
-        && (isNear(Amounts.plus(used, more), second) || !isNear(withHeld, second));
+    return mayComeNearUnseen(Amounts.plus(used, more), second)
+        && (isNear(Amounts.plus(used, more), second) || !mayComeNearUnseen(used, second));
+  }
+
+  /**
+   * Whether what is held back could bring a lookback with that total near the limit, now or later.
+   * A second's emissions earn their shares only some seconds afterwards. By then all new emissions
+   * may be held back, so that no fact would make the shard look at the zone again.
+   */
+  private boolean mayComeNearUnseen(long used, long second) {
+    if (!hasLeeway()) {
+      return isNear(used, second);
+    }
+    boolean squadsHold = SquadLeeway.appliesTo(rule, zone);
+    // The lookbacks of the held seconds had more at their beginning than the present one has.
+    long first = second + 1 - lookbackSeconds;
+    long known =
+        squadsHold ? Amounts.plus(used, sum(first + 1 - SquadLeeway.HELD_SECONDS, first)) : used;
+    if (!isNear(Amounts.plus(known, SquadLeeway.boundOnAllShares(second, this::sum)), second)) {
+      return false;
+    }
+    for (long at = second; at <= second + SquadLeeway.PEAK_SECONDS; at++) {
+      if (isNear(Amounts.plus(known, squadsHold ? SquadLeeway.mostHeldIn(at, this::sum) : 0), at)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether a lookback with that total is near the limit, by the traffic up to that second. */
@@ -381,16 +406,6 @@ final class ZoneState implements PlaceState, Outlook {
     long rate = rateIn(second);
     long room = roomBeside(used);
     return room <= Amounts.times(rate, MARGIN_SECONDS) || mayBeHeldBack(room - rate, second);
-  }
-
-  /** It counts what the lookbacks of the held seconds had, and the present one has not. */
-  private long mostHeldBySquads(long second) {
-    long first = second + 1 - lookbackSeconds;
-    return SquadLeeway.appliesTo(rule, zone)
-        ? Amounts.plus(
-            SquadLeeway.mostHeldIn(second, this::sum),
-            sum(first + 1 - SquadLeeway.HELD_SECONDS, first))
-        : 0;
   }
 
   private long usedBy(long second) {

@@ -85,6 +85,9 @@ final class Batcher {
   /** A piece that is stamped before this is urgent, with a hint or without. */
   private long eagerUntilMs;
 
+  /** When urgent items were last flushed, by the alarm's clock. */
+  private long urgentFlushMs = Long.MIN_VALUE;
+
   private int syncsAwaited;
 
   /** Whether the node that would hint the agent has had a frame, and so knows where it is. */
@@ -165,13 +168,23 @@ final class Batcher {
     if (!isLive()) {
       // An agent that has fallen behind must not also send more frames than one that has not.
       alarm.ringWithin(urgency == Urgency.NOW ? PAST_MS : Math.max(uplink.paceMs(), SOON_MS));
-    } else if (urgency == Urgency.NOW && uplink.paceMs() < Timings.MOST_LAG_MS) {
-      flush(true);
     } else if (urgency == Urgency.NOW) {
-      // Each urgent frame costs two syncs and a commit, and gains little at a node so far behind.
-      alarm.ringWithin(SOON_MS);
+      flushUrgent();
     } else {
       alarm.ringWithin(Math.max(uplink.paceMs(), urgency == Urgency.SOON ? SOON_MS : LATER_MS));
+    }
+  }
+
+  /**
+   * Each urgent frame costs two syncs and a commit, so a node that is far behind gets them spaced
+   * out. Holding back one that comes alone would save it nothing.
+   */
+  private void flushUrgent() {
+    long spacedMs = urgentFlushMs + SOON_MS;
+    if (uplink.paceMs() >= Timings.MOST_LAG_MS && Alarm.nowMs(group.loop()) < spacedMs) {
+      alarm.ringBy(spacedMs);
+    } else {
+      flush(true);
     }
   }
 
@@ -192,6 +205,9 @@ final class Batcher {
     Flush overtaken = urgent && isRoutineWaiting() ? waiting : null;
     if (nothingGathered() && overtaken == null) {
       return;
+    }
+    if (urgent) {
+      urgentFlushMs = Alarm.nowMs(group.loop());
     }
     Flush flush = new Flush(takeGathered(), urgent, isLive(), group.spool().syncsBegun());
     if (overtaken != null) {

@@ -224,6 +224,8 @@ class FailoverTest {
     rig.work(6000);
     squad.links.forEach(link -> link.send(new ToAgent.Pace(2000, false).encode()));
     rig.idle(100);
+    rig.cross();
+    rig.world.runFor(20);
     Event first = rig.cross();
     rig.world.runFor(100);
     Event second = rig.cross();
@@ -231,6 +233,18 @@ class FailoverTest {
 
     assertThat(squad.arrivalOf(second.seq())).isEqualTo(squad.arrivalOf(first.seq()));
     assertThat(squad.arrivalOf(first.seq()).frame().urgent()).isTrue();
+  }
+
+  /** A node that has just started says for seconds that it is far behind, after one stall. */
+  @Test
+  void butOneThatComesAloneLeavesAtOnce() {
+    rig.work(6000);
+    squad.links.forEach(link -> link.send(new ToAgent.Pace(2000, false).encode()));
+    rig.idle(100);
+    Event alone = rig.cross();
+    rig.idle(300);
+
+    assertThat(squad.arrivalOf(alone.seq()).atMs() - alone.timeMs()).isLessThan(20);
   }
 
   @Test

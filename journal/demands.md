@@ -47,6 +47,14 @@ While that could matter, the zone makes the least demand, which only squads hear
 Totals that reached the reports' outboxes fell from 6,400 a second to about 1,500, and the routine reports from 3.2% of the agents' bytes to 2.4%. About 1,100 totals a second are still sent, where 350 would do:
 every coverage takes the held ones along, and a squad's markers come one by one.
 
+### A share that was earned later
+
+An independent tester (a model) found that a Violation could wait for the held totals' own time, up to 2.6 s. A burst of 80% of a budget makes its zone hot for two seconds. The shard then finds it cold, and looks again
+only when a fact comes. But the burst earns its squads their shares in the third second, so a second burst of 20% was held back whole, and no fact came.
+
+Looking at every zone each second would have left a gap, since a quiet shard's time moves only twice a second. So the least demand now goes by the greatest shares that the known totals will ever earn, the agents' too.
+Under steady traffic those are the present shares, so it demands no more than before.
+
 ## Weighed and not built
 
 | idea | why not |

@@ -31,6 +31,10 @@ So a stripe also takes its snapshots once it has folded 250,000 events, which is
 A quiet run of 15,000 agents, before these changes, showed that a node's return costs more than its death. It used all four cores for over 10 s, took all its squads back meanwhile, and waits rose to 1.9 s.
 A primary now takes them a quarter at a time, and only when its loop has not been 50 ms late for four seconds. Its gain was not measured. Without it, a later run of that size waited at most 253 ms after the return.
 
+We first put two waits of that run, 253 and 237 ms, down to a returned node that gives no hints. In a simulation it hints from the start: none of 288 breaches in the 26 s after a return waited more than 4 ms.
+Both waits had a phase of exactly 231 ms before an *urgent* frame left its agent. An agent whose node reported the greatest lag held every urgent event for 230 ms, and a cold node reports that lag after one long stall.
+That rule was meant for streams of urgent events, so it now only spaces frames out. The run has no record of the lag, so this cause is inferred, and the run was not repeated.
+
 ## The fold's roofline
 
 One thread, 2,000 agents' eased frames of 17 events, with the caches swept between rounds, on a busy virtual machine. Runs of one build differ by a tenth.

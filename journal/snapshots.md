@@ -28,6 +28,9 @@ the open window again took 170 afterwards. Rarer snapshots multiply only the sec
 On two cores a node the worker has no core of its own. A kill at the worst moment then took 210 to 510 ms with 4,000 agents, for 410 ms of CPU on the four stripes, while the compiler took about as much.
 So a stripe also takes its snapshots once it has folded 250,000 events, which is every 5 s at 15,000 agents. One quiet run of that size, with the other stages' changes too, had a worst wait of 222 ms after a kill.
 
+**The order of squads says little after a kill.** The dead node's agents send their unanswered pieces again as urgent: 865 urgent frames in 200 ms with 6,000 agents, against the usual 20. Each one with new events
+moves its squad to the front. In that run (seed 7204, two cores a node) an entry into a cell waited 260 ms for its squad. Telling such frames from real urgent ones has not been tried.
+
 A quiet run of 15,000 agents, before these changes, showed that a node's return costs more than its death. It used all four cores for over 10 s, took all its squads back meanwhile, and waits rose to 1.9 s.
 A primary now takes them a quarter at a time, and only when its loop has not been 50 ms late for four seconds. Its gain was not measured. Without it, a later run of that size waited at most 253 ms after the return.
 

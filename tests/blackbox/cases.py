@@ -316,7 +316,10 @@ class Cases(ThreeAgents):
         subprocess.run([self.cluster.jigsaw, *restore], check=True, capture_output=True)
         self.cluster.up()
         self.cluster.await_health()
-        self.assertEqual(self.ask("evidence"), evidence)
+        # Until an agent has sealed a later window, its restored log cannot be called whole.
+        read = subprocess.run(self.cluster.command("evidence"), check=False, capture_output=True)
+        self.assertEqual(read.returncode, 4, read.stderr)
+        self.assertEqual([json.loads(line) for line in read.stdout.splitlines()], evidence)
         self.assertEqual(self.answers(self.starts, self.sealed), {"clear"})
         for agent in self.agents:
             self.connect(agent)

@@ -511,7 +511,7 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, required: [key], properties: {key: {}, has_spool: {type: boolean}}}
+            schema: {type: object, required: [key], properties: {key: {}, has_spool: {type: boolean}, protocol: {type: integer, description: "The newest version of the agents' protocol that the robot speaks. Without it, the robot is told only of the rule types of 0.7.0"}}}
       responses:
         "200": {description: "The mission and the placement, in base64"}
         default: {$ref: "#/components/responses/Error"}

@@ -14,6 +14,7 @@ import jigsaw.core.spec.MissionCodec;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Json;
 import jigsaw.wire.Placement;
+import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.keys.SigningKey;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -38,7 +39,8 @@ public final class Joining {
         Json.MAPPER
             .createObjectNode()
             .put("key", keyFor(token, agent, folder))
-            .put("has_spool", Files.isDirectory(spool));
+            .put("has_spool", Files.isDirectory(spool))
+.put("protocol", FromAgent.VERSION);
     ObjectNode answer = ask(token, agent, request);
     folder.write(SettingsFolder.AUTHORITY, token.trust().pem());
     if (answer.hasNonNull("partner")) {

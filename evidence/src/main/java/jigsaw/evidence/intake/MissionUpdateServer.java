@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.rule.RuleTypes;
 import jigsaw.core.scope.BriefingUpdate;
 import jigsaw.core.spec.Mission;
 import jigsaw.evidence.context.StripeContext;
@@ -96,7 +95,7 @@ final class MissionUpdateServer {
     Supplier<byte[]> places =
         session.knowsAllRuleTypes()
             ? update::places
-            : () -> update.places(rule -> RuleTypes.of(rule).forOlderAgents(rule));
+            : update::placesForOlderAgents;
     Choice choice = new Choice(span, update.due(), session.knowsAllRuleTypes());
     return new Update(span, common(choice, places), update.roster());
   }

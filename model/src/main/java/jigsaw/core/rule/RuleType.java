@@ -36,11 +36,12 @@ public interface RuleType {
   }
 
   /**
-   * A rule with the same places that an agent can read if it does not know this type. An agent goes
-   * by the rules only to tell which of its events are urgent.
+   * Rules that an agent can read if it does not know this type. By the first, which has the same
+   * places, it tells which of its events are urgent. Together they must name each of the rule's own
+   * actions, since the agent records doubt only for an unreported action that it has been told of.
    */
-  default RuleSpec forOlderAgents(RuleSpec rule) {
-    return rule;
+  default List<RuleSpec> forOlderAgents(RuleSpec rule) {
+    return List.of(rule);
   }
 
   /** The patterns that the rule states. A new rule is refused if no event could match one. */

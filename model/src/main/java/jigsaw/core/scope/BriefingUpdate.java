@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.change.MissionUpdate;
@@ -67,13 +66,19 @@ public final class BriefingUpdate {
   }
 
   public byte[] places() {
-    return places(UnaryOperator.identity());
+    return encode(news());
   }
 
-  /** The same, with each rule restated for an agent that could not read it. */
-  public byte[] places(UnaryOperator<RuleSpec> restated) {
-    Mission news = Briefing.placesOf(latest, (rule, place) -> due.get(rule).get(place));
-    news = news.withRules(news.rules().stream().map(restated).toList());
+  /** The same for an agent that does not know every type of rule. */
+  public byte[] placesForOlderAgents() {
+    return encode(OlderAgents.restate(news()));
+  }
+
+  private Mission news() {
+    return Briefing.placesOf(latest, (rule, place) -> due.get(rule).get(place));
+  }
+
+  private static byte[] encode(Mission news) {
     return new ByteWriter().u8(VERSION).blob(MissionUpdate.deflated(news)).toBytes();
   }
 

@@ -65,9 +65,9 @@ public final class SeparationType implements RuleType {
 
   /** An agent sends its fixes in a cell just as promptly as this rule needs them. */
   @Override
-  public RuleSpec forOlderAgents(RuleSpec rule) {
-    return new RuleSpec(rule.name(), "occupancy", rule.scope(), rule.places(), Settings.NONE, 0)
-        .withEachPlace(place -> place.withTerms(place.terms().withSettings(Settings.NONE)));
+  public List<RuleSpec> forOlderAgents(RuleSpec rule) {
+    return List.of(new RuleSpec(rule.name(), "occupancy", rule.scope(), rule.places(), Settings.NONE, 0)
+        .withEachPlace(place -> place.withTerms(place.terms().withSettings(Settings.NONE))));
   }
 
   @Override

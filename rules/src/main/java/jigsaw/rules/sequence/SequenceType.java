@@ -1,10 +1,12 @@
 package jigsaw.rules.sequence;
 
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.filter.ActionFilter;
 import jigsaw.core.filter.Filter;
@@ -18,9 +20,11 @@ import jigsaw.core.rule.RuleType;
 import jigsaw.core.rule.Setting;
 import jigsaw.core.rule.Summary;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.SettingValue;
 import jigsaw.core.spec.Settings;
+import jigsaw.core.spec.Span;
 import jigsaw.core.spec.Step;
 import jigsaw.core.text.DurationText;
 
@@ -73,10 +77,37 @@ public final class SequenceType implements RuleType {
     return Optional.of(FormatChange.NEW_RULE_TYPES);
   }
 
-  /** Under a budget of one event, an agent sends each such event at once. */
+  /** A budget names one type of event, so there is one for each of the robots' own types. */
   @Override
-  public RuleSpec forOlderAgents(RuleSpec rule) {
-    String type = rule.ownActions().findFirst().orElse(rule.steps().getLast().type());
+  public List<RuleSpec> forOlderAgents(RuleSpec rule) {
+    List<String> own = rule.ownActions().distinct().toList();
+    RuleSpec first = asBudget(rule, own.isEmpty() ? rule.steps().getLast().type() : own.getFirst());
+    return Stream.concat(
+            Stream.of(first),
+            own.stream().skip(1).map(type -> asBudget(rule, type).withPlaces(beginningOf(first))))
+        .toList();
+  }
+
+  /**
+   * A place that only says when the rule began, so that an agent which hears of it late can doubt
+   * the time since. It ends at once, since the agent keeps it for whichever rule next has that
+   * number. A rule that has always held needs none.
+   */
+  private static List<PlaceSpec> beginningOf(RuleSpec rule) {
+    return rule.places().stream()
+        .min(Comparator.comparingLong(place -> place.span().fromMs()))
+        .filter(place -> place.span().changeNumber() > 0)
+        .map(
+            place -> {
+              Span span = place.span();
+              return place.during(new Span(span.changeNumber(), span.fromMs(), span.fromMs()));
+            })
+        .stream()
+        .toList();
+  }
+
+  /** Under a budget of one event, an agent sends each such event at once. */
+  private static RuleSpec asBudget(RuleSpec rule, String type) {
     Map<String, SettingValue> settings = new HashMap<>(rule.settings().values());
     settings.remove(Settings.STEPS);
     settings.put(Settings.OF, new SettingValue.Word(type));

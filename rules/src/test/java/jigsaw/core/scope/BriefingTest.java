@@ -4,13 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.region.MissionSplit;
-import jigsaw.core.rule.RuleTypes;
+import jigsaw.core.rule.Rulebook;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
@@ -20,12 +21,14 @@ import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.SettingValue;
 import jigsaw.core.spec.Settings;
+import jigsaw.core.spec.Step;
 import org.junit.jupiter.api.Test;
 
 class BriefingTest {
   private static final int W_2 = 1;
 
   private final Mission first = Borderland.mission();
+  private final List<RuleSpec> added = new ArrayList<>();
   private Mission latest = first;
   private BriefingUpdate.Known known =
       new BriefingUpdate.Known(new Briefing(first, W_2).mission(), 0);
@@ -94,7 +97,7 @@ class BriefingTest {
     BriefingUpdate update =
         new BriefingUpdate(
             Amendment.apply(first, stated, first.startsMs() + 60_000).mission(), 0, W_2);
-    byte[] places = update.places(rule -> RuleTypes.of(rule).forOlderAgents(rule));
+    byte[] places = update.placesForOlderAgents();
 
     RuleSpec told =
         BriefingUpdate.apply(
@@ -106,6 +109,48 @@ class BriefingTest {
     assertThat(told.type()).isEqualTo("occupancy");
     assertThat(told.settings()).isEqualTo(Settings.NONE);
     assertThat(told.places()).map(PlaceSpec::name).containsExactly("border");
+  }
+
+  @Test
+  void anOlderRobotIsToldOfEachOwnTypeOfASequenceAndSinceWhen() {
+    List<Step> steps =
+        Stream.of("handover", "emit", "upload", "erase")
+            .map(type -> new Step(type, List.of(), Map.of()))
+            .toList();
+    RuleSpec zones = first.rules().getLast();
+    long addedMs = first.startsMs() + 60_000;
+    addForOlderRobot(
+        new RuleSpec("leak", "sequence", zones.scope(), zones.places(), 9000, List.of())
+            .with(Settings.STEPS, new SettingValue.Steps(steps))
+            .withEachPlace(place -> place.withLimit(0)),
+        addedMs);
+
+    assertThat(known.mission().rules().stream().skip(first.rules().size()))
+        .hasSize(3)
+        .allMatch(rule -> rule.places().getFirst().span().fromMs() == addedMs);
+
+    addForOlderRobot(
+        new RuleSpec("later", zones.type(), zones.scope(), zones.places(), zones.settings(), 1),
+        addedMs + 60_000);
+
+    RuleSpec later = known.mission().rules().get(latest.rules().size() - 1);
+    assertThat(later.name()).isEqualTo("later");
+    assertThat(later.places().stream().filter(place -> place.span().holds(addedMs + 60_000)))
+        .map(PlaceSpec::name)
+        .containsExactly("border");
+    assertThat(new Rulebook(known.mission()).ownActions())
+        .containsExactlyInAnyOrder("handover", "upload", "erase");
+  }
+
+  private void addForOlderRobot(RuleSpec rule, long fromMs) {
+    added.add(rule);
+    Mission stated = first.withRules(Stream.concat(first.rules().stream(), added.stream()).toList());
+    int knownNumber = latest.changeNumber();
+    latest = Amendment.apply(latest, stated, fromMs).mission();
+    BriefingUpdate update = new BriefingUpdate(latest, knownNumber, W_2);
+    byte[] bytes =
+        new ByteWriter().raw(update.placesForOlderAgents()).raw(update.roster()).toBytes();
+    known = BriefingUpdate.apply(known, bytes, false);
   }
 
   /** Returns the bytes that it took on the radio. */

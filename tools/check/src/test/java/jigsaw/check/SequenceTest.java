@@ -6,11 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import jigsaw.core.rule.RuleTypes;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.core.scope.OlderAgents;
 import jigsaw.core.spec.Mission;
-import jigsaw.core.spec.RuleSpec;
 import jigsaw.files.mission.MissionFiles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -135,9 +133,7 @@ class SequenceTest {
 
   @Test
   void anOlderRobotIsToldOfItsOwnActionByABudget() throws IOException {
-    Mission mission = read(LEAK);
-    RuleSpec rule = mission.rules().getFirst();
-    Mission told = mission.withRules(List.of(RuleTypes.of(rule).forOlderAgents(rule)));
+    Mission told = OlderAgents.restate(read(LEAK));
 
     assertThat(told.rules().getFirst().type()).isEqualTo("budget");
     assertThat(new Rulebook(told).ownActions()).containsExactly("upload");

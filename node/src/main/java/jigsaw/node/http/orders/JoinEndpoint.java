@@ -23,6 +23,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.scope.Briefing;
+import jigsaw.core.scope.OlderAgents;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
 import jigsaw.core.spec.Roster;
@@ -37,6 +38,7 @@ import jigsaw.node.http.request.Parameters;
 import jigsaw.node.http.request.Reply;
 import jigsaw.operator.access.People;
 import jigsaw.operator.access.Warrant;
+import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.ToAgent;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -158,8 +160,10 @@ public final class JoinEndpoint {
     } else if (asked.text("body").isEmpty()) {
       return Json.MAPPER.createObjectNode().put("home", true);
     }
+    boolean knowsAllRuleTypes;
     try {
       JsonNode body = Json.STRICT.readTree(asked.text("body"));
+      knowsAllRuleTypes = body.path("protocol").asInt(0) >= FromAgent.VERSION;
       String key = SecretActions.key(body, "key");
       long nowMs = services.clusterTimeMs().getAsLong();
       if (!Invitations.hasJoined(administration.current(), agent, digest, key, nowMs)) {
@@ -191,10 +195,10 @@ public final class JoinEndpoint {
     Roster roster = new Roster(current.mission());
     int log = roster.agentNamed(agent);
     current.placement().forAgent(roster, log).write(placement);
-    Briefing briefing = new Briefing(current.keys().withNewestKeys(current.mission()), log);
+    Mission briefing = new Briefing(current.keys().withNewestKeys(current.mission()), log).mission();
     return Json.MAPPER
         .createObjectNode()
-        .put("mission", MissionCodec.encode(briefing.mission()))
+        .put("mission", MissionCodec.encode(knowsAllRuleTypes ? briefing : OlderAgents.restate(briefing)))
         .put("placement", placement.toBytes())
         .put(
             "partner",

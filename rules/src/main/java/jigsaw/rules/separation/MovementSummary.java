@@ -82,6 +82,6 @@ final class MovementSummary implements Summary {
   /** A doubt ends just before the next fix, and a lost fix may have the same stamp as that. */
   @Override
   public long lastAffectedMs(long pieceMs) {
-    return pieceMs + 1 + SeparationType.PAIRED_MS;
+    return pieceMs + SeparationType.PAIRED_MS;
   }
 }

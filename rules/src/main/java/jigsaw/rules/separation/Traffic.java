@@ -202,7 +202,7 @@ final class Traffic {
       HeldMovement own = of(piece.agent(), seconds.keyAt(at));
       for (Leg leg : own == null ? List.<Leg>of() : ((Movement) own.fact).stated().reversed()) {
         if (leg.lastKnown()
-            && leg.seq() <= piece.seq()
+            && leg.seq() <= piece.lastSeq()
             && oldestMs <= leg.stampMs()
             && leg.stampMs() <= piece.fromMs()) {
           return leg;

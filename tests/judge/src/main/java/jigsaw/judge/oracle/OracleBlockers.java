@@ -499,9 +499,8 @@ public final class OracleBlockers {
 
   private boolean mayReach(int agent, long anchorWindow, int place, long window) {
     Fix anchor = markers.anchor(agent, anchorWindow);
-    // The way to an agent's next event may be taken to include that event's own millisecond.
-    long lookbackMs = rule.withinMs() + (rule.isSeparation() ? 1 : 0);
-    long countsFromMs = mission.startOf(window) - lookbackMs - 2000 * Math.ceilDiv(lateMs(), 1000);
+    long countsFromMs =
+        mission.startOf(window) - rule.withinMs() - 2000 * Math.ceilDiv(lateMs(), 1000);
     return anyOwed(
         agent,
         anchorWindow,

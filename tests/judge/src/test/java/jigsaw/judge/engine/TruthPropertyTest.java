@@ -22,7 +22,6 @@ import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
-import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.oracle.Held;
 import jigsaw.judge.oracle.Oracle;
@@ -162,17 +161,7 @@ class TruthPropertyTest {
     List<Verdict> inOrder = TrueMotion.check(trace);
     Oracle oracle = new Oracle(trace);
     Map<List<Long>, String> expected = answers(oracle, inOrder);
-    Map<List<Long>, String> found = answers(oracle, late);
-    answers(oracle, late.stream().filter(record -> hasJoinedGap(record, oracle)).toList())
-        .forEach(
-            (window, answer) ->
-                expected.computeIfPresent(
-                    window,
-                    (_, prompt) ->
-                        prompt.startsWith("CLEAR") && answer.equals(found.get(window))
-                            ? answer
-                            : prompt));
-    assertThat(found)
+    assertThat(answers(oracle, late))
         .hasSameSizeAs(expected)
         .allSatisfy(
             (window, answer) ->
@@ -205,17 +194,6 @@ class TruthPropertyTest {
       }
     }
     return answers;
-  }
-
-  /**
-   * A backlog's lost fixes are joined into one gap, which a separation rule can hold only to the
-   * fix before the first. That may cost a Clear.
-   */
-  private static boolean hasJoinedGap(Verdict record, Oracle oracle) {
-    return record.answer() == Answer.UNKNOWN
-        && oracle.rule(record.rule()).isSeparation()
-        && record.missing().stream()
-            .anyMatch(gap -> gap.cause() == Missing.Cause.NO_FIX && gap.first() < gap.last());
   }
 
   private static TrueMotion.Goals roaming(Random random) {

@@ -1,5 +1,6 @@
 package jigsaw.core.filter;
 
+import java.util.Arrays;
 import java.util.Set;
 import jigsaw.core.geo.Places;
 import jigsaw.core.log.Concerns;
@@ -36,6 +37,14 @@ public abstract class Filter {
   /** From how far the agent can make a piece for a place. */
   public double rangeM(AgentSpec agent) {
     return 0;
+  }
+
+  /**
+   * From how far this event counts for a layer of the place. One that names the place counts for all
+   * of it.
+   */
+  public double rangeM(AgentSpec agent, EventView event, int place) {
+    return Arrays.binarySearch(placeNamedBy(event), place) >= 0 ? Double.MAX_VALUE : rangeM(agent);
   }
 
   /** Whether the event is a piece for the places, if any, at which it happened. */
@@ -125,7 +134,7 @@ public abstract class Filter {
     if (!takes(event) || !event.hasFix()) {
       return NO_PIECE;
     }
-    double rangeM = rangeM(mission.rosterHistory(agent).at(event.timeMs()));
+    double rangeM = rangeM(mission.rosterHistory(agent).at(event.timeMs()), event, place);
     return Math.max(0, places.shape(place).distanceM(event.latE7(), event.lonE7()) - rangeM);
   }
 

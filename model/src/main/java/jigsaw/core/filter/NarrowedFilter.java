@@ -81,10 +81,9 @@ final class NarrowedFilter extends Filter {
             || airspace.leastWayM(event, row, 0, rangeM(row, event, place) + fixM) == 0);
   }
 
-  /** An event that names the place counts for all of it, wherever it happened. */
-  private double rangeM(AgentSpec row, EventView event, int place) {
-    int[] named = whole.placeNamedBy(event);
-    return Arrays.binarySearch(named, place) >= 0 ? Double.MAX_VALUE : whole.rangeM(row);
+  @Override
+  public double rangeM(AgentSpec row, EventView event, int place) {
+    return whole.rangeM(row, event, place);
   }
 
   @Override

@@ -59,6 +59,11 @@ public record RuleSpec(
         : List.of();
   }
 
+  /** Whether a collect can count for one of its places from as far as its agent's sensor range. */
+  public boolean countsFromAfar() {
+    return !kinds().isEmpty() || steps().stream().anyMatch(Step::isCollect);
+  }
+
   /** The types of event that it makes actions of, other than those that are built in. */
   public Stream<String> ownActions() {
     return ownActionsIn(_ -> true);
@@ -90,7 +95,7 @@ public record RuleSpec(
     return Stream.concat(
         kinds().stream(),
         steps().stream()
-            .filter(step -> step.type().equals("collect"))
+            .filter(Step::isCollect)
             .flatMap(step -> Stream.ofNullable(step.where().get(Step.KIND))));
   }
 

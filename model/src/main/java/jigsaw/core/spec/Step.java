@@ -22,6 +22,10 @@ public record Step(String type, List<String> tags, Map<String, String> where) {
     where = Collections.unmodifiableMap(new TreeMap<>(where));
   }
 
+  public boolean isCollect() {
+    return type.equals("collect");
+  }
+
   public boolean isOpenTo(AgentSpec agent) {
     return tags.isEmpty() || agent.hasAnyOf(tags);
   }

@@ -10,15 +10,18 @@ import jigsaw.core.filter.ActionFilter;
 import jigsaw.core.filter.Filter;
 import jigsaw.core.geo.Places;
 import jigsaw.core.log.Concerns;
+import jigsaw.core.log.EventType;
 import jigsaw.core.log.EventView;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.Step;
+import jigsaw.core.spec.Tolerance;
 
 /**
- * An event that can take any of the steps is a piece, for the places that hold it. A set of steps
- * has a bit for each, the first step's lowest.
+ * An event that can take any of the steps is a piece, for the places that hold it. A collect is one
+ * for the place that it names too, if that is within its agent's sensor range. A set of steps has a
+ * bit for each, the first step's lowest.
  */
 final class StepFilter extends Filter {
   private final List<Step> steps;
@@ -132,8 +135,26 @@ final class StepFilter extends Filter {
   }
 
   @Override
+  public double rangeM(AgentSpec agent) {
+    boolean collects =
+        !agent.kinds().isEmpty()
+            && stepsWith(step -> steps.get(step).isCollect() && steps.get(step).isOpenTo(agent)) != 0;
+    return collects ? agent.sensorRangeM() : 0;
+  }
+
+  @Override
+  public double rangeM(AgentSpec agent, EventView event, int place) {
+    return names(event, place) ? rangeM(agent) : 0;
+  }
+
+  private boolean names(EventView event, int place) {
+    return event.type() == EventType.COLLECT
+        && Arrays.binarySearch(places.named(event.site()), place) >= 0;
+  }
+
+  @Override
   public int[] placesOf(int agent, EventView event) {
-    return certain(possible(agent, event), event) != 0 ? places.holding(event) : Places.NONE;
+    return certain(possible(agent, event), event) != 0 ? placesAt(agent, event, 0) : Places.NONE;
   }
 
   @Override
@@ -141,10 +162,21 @@ final class StepFilter extends Filter {
     if (possible(agent, event) == 0) {
       return Places.NONE;
     }
-    int[] beside = super.placesBeside(agent, event, shown);
-    return shown.length > 0
-        ? beside
-        : IntStream.concat(Arrays.stream(places.holding(event)), Arrays.stream(beside)).toArray();
+    Tolerance tolerance = mission.tolerance();
+    return Places.only(
+        placesAt(agent, event, tolerance.isNone() ? 0 : tolerance.outerFixM()),
+        place -> Arrays.binarySearch(shown, place) < 0);
+  }
+
+  /** The places, ascending, for which the event counts if its fix may be off by so much. */
+  private int[] placesAt(int agent, EventView event, double errorM) {
+    int[] around = errorM == 0 ? places.holding(event) : places.near(event, errorM);
+    if (event.type() != EventType.COLLECT || places.named(event.site()).length == 0) {
+      return around;
+    }
+    double rangeM = rangeM(mission.rosterHistory(agent).at(event.timeMs())) + errorM;
+    int[] named = Places.only(places.near(event, rangeM), place -> names(event, place));
+    return IntStream.concat(Arrays.stream(around), Arrays.stream(named)).distinct().sorted().toArray();
   }
 
   @Override

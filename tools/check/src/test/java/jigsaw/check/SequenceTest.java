@@ -76,6 +76,27 @@ class SequenceTest {
             .formatted(first, last, answer));
   }
 
+  /** The yard ends at 0.002 degrees north, and 0.0009 more is the sensor's 100 m. */
+  @ParameterizedTest
+  @CsvSource({
+    "0.0025, yard, violation",
+    "0.00292, yard, unknown",
+    "0.0032, yard, clear",
+    "0.0025, shed, clear",
+    "0.0015, shed, violation"
+  })
+  void aCollectCountsForThePlaceThatItNames(String lat, String site, String answer)
+      throws IOException {
+    play(
+        LEAK,
+        """
+        22s collect d-1 %s 0.001 imagery %s
+        25s do r-1 HERE upload
+        30s expect %s leak yard 20s
+        """
+            .formatted(lat, site, answer));
+  }
+
   @Test
   void onlyThoseWhoCouldTakeAStepCountOrBlock() throws IOException {
     play(

@@ -176,8 +176,11 @@ final class Leeways {
       return;
     }
     int key = Sequences.keyOf(agent, event.seq());
-    for (int place : placesWithin(tolerance.fixM() + OUTWARD_M, event)) {
-      if (!mayCount(place, event, tolerance.fixM() + OUTWARD_M)) {
+    for (int place : placesWithin(1.001 * rule.rangeM(spec) + tolerance.fixM() + OUTWARD_M, event)) {
+      double rangeM = rule.stepRangeM(spec, event, place);
+      double outerM = 1.001 * rangeM + tolerance.fixM() + OUTWARD_M;
+      double innerM = rangeM + tolerance.fixM() - INWARD_M;
+      if (!isWithin(outerM, place, event) || !mayCount(place, event, outerM)) {
         continue;
       }
       addPossible(
@@ -187,8 +190,8 @@ final class Leeways {
           key,
           steps);
       if (rule.shape(place).holds(event.latE7(), event.lonE7())
-          || isWithin(tolerance.fixM() - INWARD_M, place, event)) {
-        witness(place, event, tolerance.fixM() - INWARD_M)
+          || isWithin(innerM, place, event)) {
+        witness(place, event, innerM)
             .ifPresent(at -> addSure(place, at.fromMs(), at.toMs(), key, steps));
       }
     }

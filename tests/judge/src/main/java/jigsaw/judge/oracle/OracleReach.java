@@ -197,9 +197,7 @@ final class OracleReach {
   }
 
   private double rangeM(int agent) {
-    return rule.type() == OracleRule.Type.COLLECTION
-        ? oracle.mission().agents().get(agent).sensorRangeM()
-        : 0;
+    return rule.rangeM(oracle.mission().agents().get(agent));
   }
 
   static double rounded(double metres) {

@@ -105,6 +105,23 @@ public final class OracleRule {
     return placeNamed(collect.site()) >= 0 ? Double.POSITIVE_INFINITY : rangeM;
   }
 
+  /** From how far the agent can make a piece for a place. */
+  double rangeM(AgentSpec agent) {
+    return type == Type.COLLECTION || (sequence != null && sequence.collectsFromAfar(agent))
+        ? agent.sensorRangeM()
+        : 0;
+  }
+
+  /** The place of a sequence rule that the event names, if it is a collect; otherwise -1. */
+  int placeNamedByStep(Event event) {
+    return sequence != null && event.type() == EventType.COLLECT ? placeNamed(event.site()) : -1;
+  }
+
+  /** From how far that event can take a step at the place. It is 0 for any other type of rule. */
+  double stepRangeM(AgentSpec agent, Event event, int place) {
+    return placeNamedByStep(event) == place ? rangeM(agent) : 0;
+  }
+
   public OracleShape shape(int place) {
     return shapes.get(place);
   }

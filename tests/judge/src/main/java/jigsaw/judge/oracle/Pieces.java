@@ -168,7 +168,7 @@ public final class Pieces {
     Visit visit = new Visit(agent, 0, (int) late.seq(), (int) late.seq(), true);
     if (rule.type() != OracleRule.Type.COLLECTION) {
       IntStream.range(0, rule.spec().places().size())
-          .filter(place -> inside(place, late))
+          .filter(place -> inside(agent, place, late))
           .forEach(place -> addBounded(place, visit, visits));
     } else if (late.type() == EventType.COLLECT
         && Unicode.contains(rule.spec().kinds(), late.label())) {
@@ -196,11 +196,15 @@ public final class Pieces {
       if (event.hasFix()) {
         box.expandToInclude(event.lonE7(), event.latE7());
       }
+      int named = rule.placeNamedByStep(event);
+      if (named >= 0) {
+        box.expandToInclude(rule.shape(named).box());
+      }
     }
     for (int place : rule.placesTouching(box)) {
       int start = 0;
       for (int i = 0; i <= events.size(); i++) {
-        if (i == events.size() || !inside(place, events.get(i))) {
+        if (i == events.size() || !inside(agent, place, events.get(i))) {
           if (start < i) {
             int firstSeq = (int) events.get(start).seq();
             addBounded(place, new Visit(agent, window, firstSeq, firstSeq + i - 1 - start), visits);
@@ -211,8 +215,11 @@ public final class Pieces {
     }
   }
 
-  private boolean inside(int place, Event event) {
-    return event.hasFix() && rule.shape(place).holds(event.latE7(), event.lonE7());
+  private boolean inside(int agent, int place, Event event) {
+    double rangeM = rule.stepRangeM(mission.agents().get(agent), event, place);
+    return event.hasFix()
+        && (rule.shape(place).holds(event.latE7(), event.lonE7())
+            || (rangeM > 0 && rule.shape(place).within(rangeM, event.latE7(), event.lonE7())));
   }
 
   private void addBounded(int place, Visit visit, List<Bounded> visits) {
@@ -233,7 +240,7 @@ public final class Pieces {
     double rangeM =
         rule.type() == OracleRule.Type.COLLECTION
             ? rule.layerRangeM(event, mission.agents().get(agent).sensorRangeM())
-            : 0;
+            : rule.stepRangeM(mission.agents().get(agent), event, place);
     return (rule.type() == OracleRule.Type.OCCUPANCY
             || rule.terms().counts(agent, place, event.timeMs()))
         && rule.terms().holds(agent, place, event, rangeM);

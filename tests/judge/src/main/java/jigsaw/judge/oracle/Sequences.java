@@ -64,6 +64,11 @@ record Sequences(Trace trace, RuleSpec rule) {
     return step.tags().isEmpty() || !Collections.disjoint(step.tags(), agent.tags());
   }
 
+  boolean collectsFromAfar(AgentSpec agent) {
+    return !agent.kinds().isEmpty()
+        && stepsWith(step -> step.type().equals("collect") && hasTag(agent, step)) != 0;
+  }
+
   boolean isOpenTo(AgentSpec agent) {
     return !hiddenBy(Event.blind(0, 0, 0, 0), agent).isEmpty();
   }

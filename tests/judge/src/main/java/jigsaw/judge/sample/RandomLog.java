@@ -1,6 +1,7 @@
 package jigsaw.judge.sample;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.StringJoiner;
@@ -211,8 +212,19 @@ public final class RandomLog {
     String named =
         (inRange && random.nextBoolean()) || cheats()
             ? site.name()
-            : random.nextBoolean() ? "" : "elsewhere";
+            : random.nextBoolean() ? "" : anotherName();
     return Event.collect(nowMs, at.latE7(), at.lonE7(), kind, named);
+  }
+
+  /** No site has it, but a place of a sequence rule may. */
+  private String anotherName() {
+    List<String> names =
+        mission.rules().stream()
+            .filter(rule -> !rule.steps().isEmpty())
+            .flatMap(rule -> rule.places().stream().map(PlaceSpec::name))
+            .filter(name -> mission.rules().getFirst().places().stream().noneMatch(site -> site.name().equals(name)))
+            .toList();
+    return names.isEmpty() ? "elsewhere" : names.get(random.nextInt(names.size()));
   }
 
   /** Moves a coordinate onto the grid of the places' edges, within the position error. */

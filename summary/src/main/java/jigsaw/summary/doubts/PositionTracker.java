@@ -443,11 +443,17 @@ public final class PositionTracker {
       unplacedSince = event.toEvent();
       prolongedUntilMs = 0;
       unplacedDuringOff = event.timeMs() < offUntilMs;
-    } else if (event.timeMs() % rulebook.mission().windowMs() == 0
-        || event.timeMs() == countsFromMs) {
-      // A fix in this same instant would end the doubt just short of this event's window.
+    } else if (mayBeginWindow(event.timeMs())) {
+      // A fix in this same instant would end the doubt just short of that window.
       reportUnplacedUntil(event.timeMs() + 1);
     }
+  }
+
+  /** With no tolerance to widen a doubt, the first instant of a window's lookback matters too. */
+  private boolean mayBeginWindow(long timeMs) {
+    Mission mission = rulebook.mission();
+    return timeMs == countsFromMs
+        || timeMs % (mission.tolerance().isNone() ? 1000 : mission.windowMs()) == 0;
   }
 
   /**

@@ -29,6 +29,10 @@ final class PossibleOrder {
   private final long startMs;
   private final long endMs;
   private final long clockMs;
+
+  /** Steps may share a second, unless the log is judged exactly as it was recorded. */
+  private final int leastGapS;
+
   private final List<Candidate> chosen = new ArrayList<>();
 
   PossibleOrder(
@@ -40,6 +44,7 @@ final class PossibleOrder {
     startMs = mission.startOf(window);
     endMs = mission.endOf(window);
     clockMs = mission.tolerance().clockMs();
+    leastGapS = mission.tolerance().isNone() ? 1 : 0;
   }
 
   /** One that was not weighed names no step, and may take any. */
@@ -56,7 +61,7 @@ final class PossibleOrder {
       for (long second = Math.max(firstSecond, (one.fromMs - clockMs) / 1000);
           second <= lastSecondOf(one) && 1000 * second < endMs;
           second++) {
-        if (goesBack(last - 1, second, second)) {
+        if (goesBack(last - 1, second - leastGapS, second)) {
           return chosen.stream()
               .map(each -> TolerantState.piece(each.agent, each.seq, each.seq, each.fromMs))
               .toList();
@@ -81,7 +86,7 @@ final class PossibleOrder {
         candidates(step, endSecond - summary.spanS(), nextSecond, SequenceType.MOST_STEPS)) {
       if (chosen.stream().filter(one::isOf).count() < one.events) {
         chosen.add(one);
-        if (goesBack(step - 1, Math.min(nextSecond, lastSecondOf(one)), endSecond)) {
+        if (goesBack(step - 1, Math.min(nextSecond, lastSecondOf(one)) - leastGapS, endSecond)) {
           return true;
         }
         chosen.removeLast();

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.scope.OlderAgents;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Tolerance;
 import jigsaw.files.mission.MissionFiles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -95,6 +96,19 @@ class SequenceTest {
         30s expect %s leak yard 20s
         """
             .formatted(lat, site, answer));
+  }
+
+  @Test
+  void withNoToleranceStepsThatShareASecondAreNoSequence() throws IOException {
+    Path file =
+        Files.writeString(
+            folder.resolve("scenario.txt"),
+            """
+            25.1s collect d-1 0.001 0.001 imagery
+            25.9s do r-1 0.001 0.001 upload
+            30s expect clear leak yard 20s
+            """);
+    assertThat(Scenarios.run(read(LEAK).withTolerance(Tolerance.NONE), file).unmet()).isEmpty();
   }
 
   @Test

@@ -252,7 +252,7 @@ public final class Closeness {
     Sequences sequence = rule.sequence();
     for (WeightedSpans.Span span :
         sequence != null
-            ? sequence.ends(tally.spans(), 0)
+            ? sequence.ends(tally.spans(), mission.tolerance().isNone() ? 1 : 0)
             : rule.broken(tally, place, mission.endOf(oracle.markers().lastWindow()))) {
       long first = Math.max(0, mission.windowOf(span.fromMs()) - mission.firstWindow());
       long end =

@@ -11,6 +11,14 @@ import jigsaw.core.report.DoubtTerms;
  */
 public record UnplacedPiece(
     int agent, long seq, long lastSeq, long fromMs, long throughMs, DoubtTerms.Unplaced weight) {
+  public boolean isJoined() {
+    return seq < lastSeq;
+  }
+
+  public UnplacedPiece during(long newFromMs, long newThroughMs) {
+    return new UnplacedPiece(agent, seq, lastSeq, newFromMs, newThroughMs, weight);
+  }
+
   /** Whether it may count at some time in {@code [firstMs, toMs)}. */
   public boolean overlaps(long firstMs, long toMs) {
     return fromMs < toMs && firstMs <= throughMs;

@@ -1,5 +1,6 @@
 package jigsaw.rules.separation;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -59,6 +60,7 @@ record TooCloseWindows(Rule rule, int place, Spacing spacing, Traffic traffic)
     List<Whereabouts> lost =
         unplaced.stream()
             .filter(piece -> piece.overlaps(startMs, endMs))
+            .flatMap(piece -> partsOf(piece, startMs, endMs).stream())
             .map(piece -> whereaboutsOf(piece, startMs))
             .toList();
     if (!lost.isEmpty()) {
@@ -66,6 +68,23 @@ record TooCloseWindows(Rule rule, int place, Spacing spacing, Traffic traffic)
       nameClose(lost, lost, test, named);
       traffic.during(startMs, endMs).forEach(one -> nameClose(lost, one.outline(), test, named));
     }
+  }
+
+  /** Joined doubts may have fixes between them, and each part in the window goes by its own. */
+  private List<UnplacedPiece> partsOf(UnplacedPiece piece, long startMs, long endMs) {
+    if (!piece.isJoined()) {
+      return List.of(piece);
+    }
+    List<UnplacedPiece> parts = new ArrayList<>();
+    long throughMs = Math.min(piece.throughMs(), endMs - 1);
+    while (throughMs >= Math.max(startMs, piece.fromMs())) {
+      long oldestMs = Math.max(piece.fromMs(), startMs - Movement.LAST_KNOWN_MS);
+      Leg between = traffic.lastKnown(piece.during(throughMs, throughMs), oldestMs);
+      long fromMs = between == null ? piece.fromMs() : between.stampMs();
+      parts.add(piece.during(fromMs, throughMs));
+      throughMs = fromMs - 1;
+    }
+    return parts;
   }
 
   private Whereabouts whereaboutsOf(UnplacedPiece piece, long startMs) {
@@ -221,7 +240,8 @@ record TooCloseWindows(Rule rule, int place, Spacing spacing, Traffic traffic)
     }
     for (UnplacedPiece piece : unplaced) {
       // Its reach grows for as long as its last known position is used.
-      long settledMs = Math.min(piece.throughMs() + 1, piece.fromMs() + Movement.LAST_KNOWN_MS);
+      long lastLostMs = piece.isJoined() ? piece.throughMs() : piece.fromMs();
+      long settledMs = Math.min(piece.throughMs() + 1, lastLostMs + Movement.LAST_KNOWN_MS);
       long edgeMs =
           sinceMs <= settledMs ? piece.fromMs() : firstFrom(sinceMs, piece.throughMs() + 1);
       changeMs = Math.min(changeMs, changeOf(piece.agent(), sinceMs, edgeMs));

@@ -9,6 +9,9 @@ import { figure, position } from "./words.js";
 /** @import { Row } from "./parts.js" */
 /** @import { Event, Piece } from "./types.js" */
 
+/** The types of event that are no action, and show only where an agent was. */
+const OF_PRESENCE = ["position", "off", "blind", "late"];
+
 /** @param {Piece[]} pieces */
 function amountOf(pieces) {
   return pieces.reduce((sum, { event }) => sum + (event.amount ?? 0), 0);
@@ -28,11 +31,13 @@ export function shareRow(pieces, i) {
   const last = pieces[pieces.length - 1].event;
   const offending = pieces.find((piece) => piece.offending)?.event;
   const kinds = [...new Set(pieces.flatMap(({ event }) => event.kind ?? []))];
+  const types = [...new Set(pieces.map(({ event }) => event.type))];
   const only = (/** @type {string} */ type) => pieces.every(({ event }) => event.type === type);
   let what = "was there";
   if (offending) what = `broke its limit: ${eventWords(offending)}`;
   else if (only("collect")) what = `collected ${kinds.join(", ")}`;
   else if (only("emit")) what = `emitted ${figure(amountOf(pieces))}`;
+  else if (!types.some((type) => OF_PRESENCE.includes(type))) what = `logged ${types.join(", ")}`;
   const shown = offending ?? first;
   const when =
     offending || last === first

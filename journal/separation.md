@@ -31,4 +31,10 @@ A robot of 0.7.0 cannot read the new type. It is told of an occupancy rule with 
 
 - The fold reuses one view of an event, which has no labels. A late record read through it looked like an ordinary fix.
 - A request that crossed a border still named the events of squads on the other side.
-- The last window that a fact affects was one millisecond short.
+- Under no tolerance, a lost fix and a fix in the first millisecond of a lookback left no doubt. The first cure made every doubt a millisecond longer, which cost a window elsewhere. The squad now reports that instant.
+- A backlog's lost fixes are joined, and were all held to the fix before the first. Each part now goes by its own. A joined gap keeps eight stretches, so a longer one can still cost a Clear.
+
+## What the bytes are
+
+In the preset with 1,000 agents, the mission tier took 16% of the agents' bytes. Of 44,000 facts about movement, 2% answered a request for fixes, with 7% of those facts' bytes.
+Another 4% stated a single fix, as at a window's end, which happens whether or not anybody is near. The rest were boxes of 20 bytes each, so only longer or cheaper boxes can bring the share down.

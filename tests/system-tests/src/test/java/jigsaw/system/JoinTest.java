@@ -9,10 +9,19 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import jigsaw.client.ClusterFolder;
+import jigsaw.client.Credential;
+import jigsaw.client.JoinToken;
+import jigsaw.client.NodeRequests;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.MissionCodec;
+import jigsaw.core.spec.RuleSpec;
+import jigsaw.files.text.Json;
+import jigsaw.wire.keys.SigningKey;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -108,6 +117,47 @@ class JoinTest {
       assertThat(agent.waitFor()).isZero();
       assertThat(Jigsaw.succeed("verdicts", "--cluster", cluster, "--json"))
           .doesNotContain("violation");
+    }
+  }
+
+  @Test
+  void aRobotOfTheLastReleaseIsGivenOnlyRulesThatItCanRead(@TempDir Path folder) throws Exception {
+    temp = folder;
+    cluster = temp.resolve("cluster");
+    Jigsaw.succeed("init", temp.resolve("first"));
+    Path mission = temp.resolve("first/mission.yaml");
+    Files.writeString(
+        mission,
+        Files.readString(mission).replaceFirst("(?ms)^rules:.*", "")
+            + """
+            rules:
+              - name: leak
+                type: sequence
+                places: zones.geojson
+                within: 5s
+                steps: [{type: handover}, {type: upload}]
+            """);
+    try (RunningCluster running = new RunningCluster(cluster, mission)) {
+      running.up();
+      String text = token("d-1", "d-2");
+      JoinToken token = JoinToken.parse(text);
+      String key = SigningKey.generate(new SecureRandom()).publicBase64();
+      byte[] briefing =
+          new NodeRequests(token.nodes(), token.trust().sslContext(), Credential.of(token.secret()))
+              .post(
+                  0,
+                  NodeRequests.target("join", "agent", "d-1"),
+                  Json.MAPPER.createObjectNode().put("key", key))
+              .path("mission")
+              .binaryValue();
+
+      Mission told = MissionCodec.decode(briefing);
+      assertThat(told.rules()).map(RuleSpec::type).containsOnly("budget");
+      assertThat(told.ownActions()).containsOnly("handover", "upload");
+      assertThat(enrol("d-2", text, "two").status()).isZero();
+      assertThat(ClusterFolder.open(temp.resolve("two")).latestMission().rules())
+          .map(RuleSpec::type)
+          .containsExactly("sequence");
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Supplier;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.rule.OlderAgents;
 import jigsaw.core.scope.BriefingUpdate;
 import jigsaw.core.spec.Mission;
 import jigsaw.evidence.context.StripeContext;
@@ -95,7 +96,7 @@ final class MissionUpdateServer {
     Supplier<byte[]> places =
         session.knowsAllRuleTypes()
             ? update::places
-            : update::placesForOlderAgents;
+            : () -> update.places(OlderAgents::restate);
     Choice choice = new Choice(span, update.due(), session.knowsAllRuleTypes());
     return new Update(span, common(choice, places), update.roster());
   }

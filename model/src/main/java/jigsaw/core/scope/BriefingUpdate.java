@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.change.MissionUpdate;
@@ -66,19 +67,12 @@ public final class BriefingUpdate {
   }
 
   public byte[] places() {
-    return encode(news());
+    return places(UnaryOperator.identity());
   }
 
-  /** The same for an agent that does not know every type of rule. */
-  public byte[] placesForOlderAgents() {
-    return encode(OlderAgents.restate(news()));
-  }
-
-  private Mission news() {
-    return Briefing.placesOf(latest, (rule, place) -> due.get(rule).get(place));
-  }
-
-  private static byte[] encode(Mission news) {
+  /** The same, with the rules restated for an agent that could not read them. */
+  public byte[] places(UnaryOperator<Mission> restated) {
+    Mission news = restated.apply(Briefing.placesOf(latest, (rule, place) -> due.get(rule).get(place)));
     return new ByteWriter().u8(VERSION).blob(MissionUpdate.deflated(news)).toBytes();
   }
 

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.region.MissionSplit;
+import jigsaw.core.rule.OlderAgents;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.sample.Borderland;
 import jigsaw.core.spec.AgentSpec;
@@ -97,7 +98,7 @@ class BriefingTest {
     BriefingUpdate update =
         new BriefingUpdate(
             Amendment.apply(first, stated, first.startsMs() + 60_000).mission(), 0, W_2);
-    byte[] places = update.placesForOlderAgents();
+    byte[] places = update.places(OlderAgents::restate);
 
     RuleSpec told =
         BriefingUpdate.apply(
@@ -149,7 +150,7 @@ class BriefingTest {
     latest = Amendment.apply(latest, stated, fromMs).mission();
     BriefingUpdate update = new BriefingUpdate(latest, knownNumber, W_2);
     byte[] bytes =
-        new ByteWriter().raw(update.placesForOlderAgents()).raw(update.roster()).toBytes();
+        new ByteWriter().raw(update.places(OlderAgents::restate)).raw(update.roster()).toBytes();
     known = BriefingUpdate.apply(known, bytes, false);
   }
 

@@ -7,7 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import jigsaw.core.rule.Rulebook;
-import jigsaw.core.scope.OlderAgents;
+import jigsaw.core.rule.OlderAgents;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Tolerance;
 import jigsaw.files.mission.MissionFiles;

@@ -23,7 +23,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.report.Coverage;
 import jigsaw.core.scope.Briefing;
-import jigsaw.core.scope.OlderAgents;
+import jigsaw.core.rule.OlderAgents;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
 import jigsaw.core.spec.Roster;

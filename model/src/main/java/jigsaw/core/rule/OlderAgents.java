@@ -1,8 +1,7 @@
-package jigsaw.core.scope;
+package jigsaw.core.rule;
 
 import java.util.ArrayList;
 import java.util.List;
-import jigsaw.core.rule.RuleTypes;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
 

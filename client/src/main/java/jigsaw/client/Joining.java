@@ -40,7 +40,7 @@ public final class Joining {
             .createObjectNode()
             .put("key", keyFor(token, agent, folder))
             .put("has_spool", Files.isDirectory(spool))
-.put("protocol", FromAgent.VERSION);
+            .put("protocol", FromAgent.VERSION);
     ObjectNode answer = ask(token, agent, request);
     folder.write(SettingsFolder.AUTHORITY, token.trust().pem());
     if (answer.hasNonNull("partner")) {

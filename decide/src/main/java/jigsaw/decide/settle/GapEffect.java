@@ -115,7 +115,8 @@ record GapEffect(
       RangeSet spans = weight.amount() > 0 ? RangeSet.of(times.first(0), times.max()) : times;
       for (int i = 0; i < spans.rangeCount(); i++) {
         pieces.add(
-            new UnplacedPiece(gap.agent(), gap.firstSeq(), gap.lastSeq(), spans.first(i), spans.last(i), weight));
+            new UnplacedPiece(
+                gap.agent(), gap.firstSeq(), gap.lastSeq(), spans.first(i), spans.last(i), weight));
       }
     } else {
       name(gap, windows, rule.mission()::endOf, hidden);

@@ -94,9 +94,7 @@ final class MissionUpdateServer {
                 / PLACES_A_MICRO;
     BriefingUpdate update = new BriefingUpdate(mission, span.known, agent);
     Supplier<byte[]> places =
-        session.knowsAllRuleTypes()
-            ? update::places
-            : () -> update.places(OlderAgents::restate);
+        session.knowsAllRuleTypes() ? update::places : () -> update.places(OlderAgents::restate);
     Choice choice = new Choice(span, update.due(), session.knowsAllRuleTypes());
     return new Update(span, common(choice, places), update.roster());
   }

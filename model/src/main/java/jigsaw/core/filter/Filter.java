@@ -40,8 +40,8 @@ public abstract class Filter {
   }
 
   /**
-   * From how far this event counts for a layer of the place. One that names the place counts for all
-   * of it.
+   * From how far this event counts for a layer of the place. One that names the place counts for
+   * all of it.
    */
   public double rangeM(AgentSpec agent, EventView event, int place) {
     return Arrays.binarySearch(placeNamedBy(event), place) >= 0 ? Double.MAX_VALUE : rangeM(agent);

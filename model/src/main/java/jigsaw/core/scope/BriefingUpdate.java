@@ -72,7 +72,8 @@ public final class BriefingUpdate {
 
   /** The same, with the rules restated for an agent that could not read them. */
   public byte[] places(UnaryOperator<Mission> restated) {
-    Mission news = restated.apply(Briefing.placesOf(latest, (rule, place) -> due.get(rule).get(place)));
+    Mission news =
+        restated.apply(Briefing.placesOf(latest, (rule, place) -> due.get(rule).get(place)));
     return new ByteWriter().u8(VERSION).blob(MissionUpdate.deflated(news)).toBytes();
   }
 

@@ -66,8 +66,9 @@ public final class SeparationType implements RuleType {
   /** An agent sends its fixes in a cell just as promptly as this rule needs them. */
   @Override
   public List<RuleSpec> forOlderAgents(RuleSpec rule) {
-    return List.of(new RuleSpec(rule.name(), "occupancy", rule.scope(), rule.places(), Settings.NONE, 0)
-        .withEachPlace(place -> place.withTerms(place.terms().withSettings(Settings.NONE))));
+    return List.of(
+        new RuleSpec(rule.name(), "occupancy", rule.scope(), rule.places(), Settings.NONE, 0)
+            .withEachPlace(place -> place.withTerms(place.terms().withSettings(Settings.NONE))));
   }
 
   @Override

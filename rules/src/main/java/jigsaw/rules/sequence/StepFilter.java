@@ -138,13 +138,15 @@ final class StepFilter extends Filter {
   public double rangeM(AgentSpec agent) {
     boolean collects =
         !agent.kinds().isEmpty()
-            && stepsWith(step -> steps.get(step).isCollect() && steps.get(step).isOpenTo(agent)) != 0;
+            && stepsWith(step -> steps.get(step).isCollect() && steps.get(step).isOpenTo(agent))
+                != 0;
     return collects ? agent.sensorRangeM() : 0;
   }
 
+  /** A collect by an agent that carries no kind breaks a limit, and counts like any other. */
   @Override
   public double rangeM(AgentSpec agent, EventView event, int place) {
-    return names(event, place) ? rangeM(agent) : 0;
+    return names(event, place) ? agent.sensorRangeM() : 0;
   }
 
   private boolean names(EventView event, int place) {
@@ -174,9 +176,12 @@ final class StepFilter extends Filter {
     if (event.type() != EventType.COLLECT || places.named(event.site()).length == 0) {
       return around;
     }
-    double rangeM = rangeM(mission.rosterHistory(agent).at(event.timeMs())) + errorM;
+    double rangeM = mission.rosterHistory(agent).at(event.timeMs()).sensorRangeM() + errorM;
     int[] named = Places.only(places.near(event, rangeM), place -> names(event, place));
-    return IntStream.concat(Arrays.stream(around), Arrays.stream(named)).distinct().sorted().toArray();
+    return IntStream.concat(Arrays.stream(around), Arrays.stream(named))
+        .distinct()
+        .sorted()
+        .toArray();
   }
 
   @Override

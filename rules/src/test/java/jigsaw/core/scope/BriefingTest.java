@@ -145,7 +145,8 @@ class BriefingTest {
 
   private void addForOlderRobot(RuleSpec rule, long fromMs) {
     added.add(rule);
-    Mission stated = first.withRules(Stream.concat(first.rules().stream(), added.stream()).toList());
+    Mission stated =
+        first.withRules(Stream.concat(first.rules().stream(), added.stream()).toList());
     int knownNumber = latest.changeNumber();
     latest = Amendment.apply(latest, stated, fromMs).mission();
     BriefingUpdate update = new BriefingUpdate(latest, knownNumber, W_2);

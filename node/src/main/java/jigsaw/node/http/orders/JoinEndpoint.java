@@ -22,8 +22,8 @@ import jigsaw.control.region.RegionAwayException;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.report.Coverage;
-import jigsaw.core.scope.Briefing;
 import jigsaw.core.rule.OlderAgents;
+import jigsaw.core.scope.Briefing;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.MissionCodec;
 import jigsaw.core.spec.Roster;
@@ -195,10 +195,13 @@ public final class JoinEndpoint {
     Roster roster = new Roster(current.mission());
     int log = roster.agentNamed(agent);
     current.placement().forAgent(roster, log).write(placement);
-    Mission briefing = new Briefing(current.keys().withNewestKeys(current.mission()), log).mission();
+    Mission briefing =
+        new Briefing(current.keys().withNewestKeys(current.mission()), log).mission();
     return Json.MAPPER
         .createObjectNode()
-        .put("mission", MissionCodec.encode(knowsAllRuleTypes ? briefing : OlderAgents.restate(briefing)))
+        .put(
+            "mission",
+            MissionCodec.encode(knowsAllRuleTypes ? briefing : OlderAgents.restate(briefing)))
         .put("placement", placement.toBytes())
         .put(
             "partner",

@@ -176,7 +176,8 @@ final class Leeways {
       return;
     }
     int key = Sequences.keyOf(agent, event.seq());
-    for (int place : placesWithin(1.001 * rule.rangeM(spec) + tolerance.fixM() + OUTWARD_M, event)) {
+    for (int place :
+        placesWithin(1.001 * spec.sensorRangeM() + tolerance.fixM() + OUTWARD_M, event)) {
       double rangeM = rule.stepRangeM(spec, event, place);
       double outerM = 1.001 * rangeM + tolerance.fixM() + OUTWARD_M;
       double innerM = rangeM + tolerance.fixM() - INWARD_M;
@@ -189,8 +190,7 @@ final class Leeways {
           latestStampMs(event) + clockMs + 1 + 1000 * tolerance.clockSeconds(),
           key,
           steps);
-      if (rule.shape(place).holds(event.latE7(), event.lonE7())
-          || isWithin(innerM, place, event)) {
+      if (rule.shape(place).holds(event.latE7(), event.lonE7()) || isWithin(innerM, place, event)) {
         witness(place, event, innerM)
             .ifPresent(at -> addSure(place, at.fromMs(), at.toMs(), key, steps));
       }

@@ -119,7 +119,7 @@ public final class OracleRule {
 
   /** From how far that event can take a step at the place. It is 0 for any other type of rule. */
   double stepRangeM(AgentSpec agent, Event event, int place) {
-    return placeNamedByStep(event) == place ? rangeM(agent) : 0;
+    return placeNamedByStep(event) == place ? agent.sensorRangeM() : 0;
   }
 
   public OracleShape shape(int place) {

@@ -222,7 +222,10 @@ public final class RandomLog {
         mission.rules().stream()
             .filter(rule -> !rule.steps().isEmpty())
             .flatMap(rule -> rule.places().stream().map(PlaceSpec::name))
-            .filter(name -> mission.rules().getFirst().places().stream().noneMatch(site -> site.name().equals(name)))
+            .filter(
+                name ->
+                    mission.rules().getFirst().places().stream()
+                        .noneMatch(site -> site.name().equals(name)))
             .toList();
     return names.isEmpty() ? "elsewhere" : names.get(random.nextInt(names.size()));
   }

@@ -47,6 +47,12 @@ final class SquadLeeway {
     return most;
   }
 
+  /** What the lookbacks of the held seconds had, and the lookback of that second no longer has. */
+  static long passedWhileHeld(long second, long lookbackSeconds, LongBinaryOperator sums) {
+    long first = second + 1 - lookbackSeconds;
+    return sums.applyAsLong(first + 1 - HELD_SECONDS, first);
+  }
+
   /**
    * A quick bound on the squads' and the agents' shares together, during that second or a later
    * one. An emission counts towards the share of each held second, and towards its agent's.

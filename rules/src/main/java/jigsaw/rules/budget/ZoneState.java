@@ -386,10 +386,8 @@ final class ZoneState implements PlaceState, Outlook {
       return isNear(used, second);
     }
     boolean squadsHold = SquadLeeway.appliesTo(rule, zone);
-    // The lookbacks of the held seconds had more at their beginning than the present one has.
-    long first = second + 1 - lookbackSeconds;
-    long known =
-        squadsHold ? Amounts.plus(used, sum(first + 1 - SquadLeeway.HELD_SECONDS, first)) : used;
+    long passed = squadsHold ? SquadLeeway.passedWhileHeld(second, lookbackSeconds, this::sum) : 0;
+    long known = Amounts.plus(used, passed);
     if (!isNear(Amounts.plus(known, SquadLeeway.boundOnAllShares(second, this::sum)), second)) {
       return false;
     }

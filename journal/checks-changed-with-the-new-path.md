@@ -1,0 +1,19 @@
+# Checks that changed with the faster path, the gateway and the new rules
+
+Each was read by somebody who had not written it, except where the last column says otherwise. Changes of a constructor or a name alone are left out.
+
+| check | change, and why | second reading |
+|---|---|---|
+| `ReportingTest`, a late piece and urgent reports | Its three phases were moved when the period became 100 ms, after one had failed | **That had avoided a real window:** in 2 of 20 phases the piece waits for a batch. It now tries all 20, and bounds both how many wait and how long |
+| `SendingTest`, `EaseTest` | A jam of 35 s for 5, since a short backlog is now live. A link of 80 ms for 40, since shorter ones are now eased | As strict |
+| `ReplicationTest`, the third copy | It waits two rounds, which is 200 ms for 100 | Looser in time, in step with the round |
+| `RepairTest`, `OldEvidenceTest` | More events, and a second restart, since the journal's notes would spare them the work that they test | As strict |
+| `StoreFuzzTest.journalFrames` | It fuzzes the new reader, with the agent forced to 0 | A little looser. Only a node writes those frames |
+| `MixedReleasesTest`, `ShardFuzzTest` | They follow the state to its own thread. Old classes are loaded before allocation is measured, under the same cap | As strict |
+| Two tests of separation | **They were loosened to pass** (`9111dea4`) | **The product was at fault in both.** It was mended, and they are strict again |
+| The oracle's `Loss` | A blind is weighed as a lost fix for rules of presence, as the contract now says | Right |
+| The oracle's sequences | A `collect` counts for the place that it names, within range. Seconds must rise under `tolerance: none` | Right as far as it goes. A `collect` that names no site is still counted more narrowly than for a collection, in the oracle and the product alike |
+| The simulation's `DoubtReasons.isLost` | The made-up blind that ends a wiped robot's trace demands no doubt if the robot had said `off` | No looser than before blinds were weighed. It does not demand doubt once that `off` has run out, though it could |
+| The black box's restore case | `evidence` must exit 4 and give the same events. It had expected 0, which 0.7.0 does not give either | Right |
+| `ArchitectureTest` | `gateway` is listed, and the generator may use `summary` | By design |
+| `scripts/structure/ceilings.txt` | New imports are listed. **Ceilings rose:** the files in two packages, the lines of three classes, and six regional questions | A debt, for the stages' owners |

@@ -231,7 +231,9 @@ final class ChangedTruth {
                 : event);
       }
       if (service.leaves()) {
-        truth.add(agent, Event.blind(goneMs, 0, 0, Event.MAX_TIME_MS, Concerns.POSITION));
+        long sealedMs = cutShort ? Math.min(storedSealMs(agent), service.leavesMs()) : 0;
+        long blindMs = Math.max(goneMs, sealedMs);
+        truth.add(agent, Event.blind(blindMs, 0, 0, Event.MAX_TIME_MS, Concerns.POSITION));
       }
     }
     return truth;
@@ -249,6 +251,20 @@ final class ChangedTruth {
     return last != null && last.getValue().type() == EventType.OFF
         ? last.getValue().timeMs()
         : Mission.NO_END;
+  }
+
+  /** Until when stored markers say that the stored events are all there were, or 0. */
+  private long storedSealMs(int agent) {
+    long unstored = firstUnstored(agent);
+    return stage.logs().get(agent).markers().values().stream()
+        .takeWhile(
+            marker ->
+                marker.lastSeq() < unstored
+                    && stage.copies().durableMicros(Copies.Item.marker(agent, marker.window()))
+                        != Arrivals.NEVER)
+        .mapToLong(marker -> mission.endOf(marker.window()))
+        .max()
+        .orElse(0);
   }
 
   /** An event counts once it is durable, though a deaf robot never hears that. */

@@ -14,6 +14,9 @@ Each was read by somebody who had not written it, except where the last column s
 | The oracle's `Loss` | A blind is weighed as a lost fix for rules of presence, as the contract now says | Right |
 | The oracle's sequences | A `collect` counts for the place that it names, within range. Seconds must rise under `tolerance: none` | Right as far as it goes. A `collect` that names no site is still counted more narrowly than for a collection, in the oracle and the product alike |
 | The simulation's `DoubtReasons.isLost` | The made-up blind that ends a wiped robot's trace demands no doubt if the robot had said `off` | No looser than before blinds were weighed. It does not demand doubt once that `off` has run out, though it could |
+| The simulation's `ChangedTruth` | That made-up blind begins only after the time that the robot's stored markers have sealed | Right |
+| `FailoverTest`, nodes that are far behind | One urgent event goes first, since a lone one now leaves at once. A new test checks that | As strict |
+| `PeopleTest` | It took every route with a body for an order. The gateway's report is none, so it now checks that no token opens that route | **None** |
 | The black box's restore case | `evidence` must exit 4 and give the same events. It had expected 0, which 0.7.0 does not give either | Right |
 | `ArchitectureTest` | `gateway` is listed, and the generator may use `summary` | By design |
 | `scripts/structure/ceilings.txt` | New imports are listed. **Ceilings rose:** the files in two packages, the lines of three classes, and six regional questions | A debt, for the stages' owners |

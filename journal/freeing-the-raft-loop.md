@@ -81,3 +81,8 @@ On the busy machine, the slowest hundredth spent its time in the generator, the 
 - The split was expected to save CPU as well. It moves the work and saves none: each entry is still decided four times.
 - Letting the keep-alive thread sleep longer saved 0.003 core and broke three tests of busy members. It was taken back.
 - A nearly idle cluster's cost is mostly outside the shard. Raft's heartbeats, the control group and the feed came to about 0.07 core; polling over HTTP to 0.12.
+
+## A departure from a Fixed point
+
+The design says that a report is dropped as redundant only against committed state. The leader now leaves known facts out against its draft. An independent tester (a model) read this, and found it sound:
+the entry that carries the rest of the report, and so its acknowledgement, is void unless the draft's earlier entries commit. A repeated report is still acknowledged only from committed state.

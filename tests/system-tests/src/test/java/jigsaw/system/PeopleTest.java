@@ -135,6 +135,8 @@ class PeopleTest {
           (path, methods) -> {
             if (methods.has("get")) {
               read(api, path.substring("/v1/".length()), regional);
+            } else if (path.equals("/v1/gateway-report")) {
+              reportAsGateway(api);
             } else if (!path.equals("/v1/join")) {
               order(api, path.substring("/v1/".length()));
             }
@@ -260,6 +262,14 @@ class PeopleTest {
         .map(text -> new String(Base64.getDecoder().decode(text), StandardCharsets.ISO_8859_1))
         .collect(
             Collectors.joining("\n", answer.replaceAll("\"(cursor|stamp)\":\"[^\"]*", ""), ""));
+  }
+
+  /** It is no order: only a robot's signature opens it, and nobody's token stands for that. */
+  private static void reportAsGateway(Api api) {
+    String unsigned = "{\"agent\":\"f-1\",\"report\":\"{}\",\"signature\":\"\"}";
+    for (String name : List.of("vera", "otto", "wes", "edda")) {
+      assertThat(api.send(name, "gateway-report", unsigned).statusCode()).as(name).isEqualTo(401);
+    }
   }
 
   /** A body that makes no sense gets 400 only from a caller who may give the order. */

@@ -32,6 +32,29 @@ Every run on the quiet 32-core AMD EPYC virtual machine, in order, failed ones t
 
 Side by side, two clusters ran at once on 16 cores each.
 
+## `d2e6a571` beside 0.7.0
+
+The two ran in turn, with new seeds, and the judge passed all twelve runs. Only `d2e6a571` had its stamps on, and the host took nothing in its runs.
+
+```sh
+./jigsaw bench --quick --console --node-cpus 0-3/4-7/8-11 --swarm-cpus 12-27 --duration 60s --fault kill:n1@47s+7s --seed 7301   # to 7303
+./jigsaw bench --quick --console --node-cpus 0-3/4-7/8-11 --swarm-cpus 12-31 --duration 50s --fault kill:n1@38s+7s --seed 7304 --agents 15000   # to 7306
+```
+
+| | standard: 0.7.0 | `d2e6a571` | target | 15,000 agents: 0.7.0 | `d2e6a571` | target |
+|---|---|---|---|---|---|---|
+| live wait, p99 | 17.4, 22.2, 28.6 | 15.3, 13.0, 22.0 | 8 | 101, 51, 39 | 19, 25, 15 | 15 |
+| its median | 5.5, 5.9, 5.6 | 4.9, 5.9, 5.2 | 3 | 7.3, 6.2, 6.3 | 6.4, 5.6, 6.7 | |
+| worst after the kill | 215, 175, 189 | 223, 132, 12 | 300 | 663, 505, 914 | 766, 805, 529 | 300 |
+| cores, with the restart | 2.65, 2.88, 2.82 | 2.31, 2.36, 2.40 | 0.9 | 5.35, 4.86, 4.97 | 4.35, 4.21, 4.04 | 2.0 |
+| cores from 10 s until the kill | | 1.72, 1.81, 1.78 | | | 3.54, 3.40, 3.40 | |
+| worst late Violation | 203, 217, 306 | 214, 185, 190 | | 1,365, 815, 661 | 667, 1,116, 947 | |
+| decided within 2 s, % | 99.5, 99.3, 99.5 | 99.6, 99.2, 99.5 | 99.5 | 99.6, 99.7, 99.8 | 99.5, 99.2, 99.5 | |
+
+The p99 is better in each pair, and the CPU is 13 to 19% less. The median is about the same, and so is the wait after a kill at 15,000 agents, which was worse in two pairs of three. Of these targets, only the standard load's wait after a kill is met.
+
+These runs are short. Each rule has about 50 new breaches on the standard load, so its p99 is its worst wait. The runs end 5 or 6 s after the killed node starts again, so they miss the return, which was the worst part of longer runs. The peer was not run.
+
 ## The collector, again
 
 G1 ran with a young generation of 600 MiB, and in the two later pairs promoted after one collection. It took 10 to 15% less CPU than ZGC. But its pauses were 20 to 40 ms on the standard load, and up to 106 ms at 15,000 agents, and its p99 was worse in each of three pairs. Waits come first, so ZGC stays, at about 0.2 cores of 3.4.
@@ -56,4 +79,4 @@ So a small difference in CPU probably became a large one in the p99. The two rel
 
 It already judges places in parallel. To see what splitting it by region would gain, we profiled it on 60 s of `regions` with 24,000 agents, against a made-up feed. It took about 390 CPU-seconds.
 A third went on building the oracle, which is linear and parallel. Another third went on weighing pieces again at each step of the search for a wait's start, in places with over 20,000 visits, such as the zone that covers all regions. No split by region divides that zone.
-Only 21 s, in `LostFixes.at`, went on every place asking about every agent. So the judge was not split. A stream that was made for each emission took 54 s, and is now a loop. The judge was not timed again at 60,000 agents.
+Only 21 s, in `LostFixes.at`, went on every place asking about every agent. So the judge was not split. A stream that was made for each emission took 54 s, and is now a loop. Judging then took 131 CPU-seconds in place of 261, with the same waits and counts of findings; but the unchanged steps also took a third less in that run, so perhaps half of the gain is the loop's. The judge was not timed again at 60,000 agents.

@@ -87,6 +87,46 @@ Without the profiler the standard load took 3.0 cores over 150 s, against a floo
 - **A fault.** The worst wait after the kill was 399 ms, of which 242 went on making two copies.
 - **At 15,000 agents the cluster collapsed** some 7 s after the killed node had come back. The judge failed the run, with 81 late Violations of up to 15 s. Their time went in `spool`, `link` and `copies`, and the generator was 436 ms late at p99.
 
+## After the redesign, at `d2e6a571`
+
+These are [the runs beside 0.7.0](runs-for-0.8.0.md#d2e6a571-beside-070), outside their kills. Each cell is the median of three runs. The host took nothing, so do not read a gain from the table above, whose host was busy.
+
+| phase, ms | a new breach, 6,000 agents (150 a run): median | p90 | p99 | in the slowest three | 15,000 agents (300 a run): median | p90 | p99 | in the slowest three |
+|---|---|---|---|---|---|---|---|---|
+| played | 0.2 | 0.3 | 1.7 | 0.3 | 0.1 | 0.3 | 0.9 | 0.1 |
+| spool | 0.6 | 1.3 | 4.6 | 3.0 | 0.7 | 1.3 | 3.7 | 0.8 |
+| link | 0.1 | 0.6 | 2.4 | 0.6 | 0.2 | 1.0 | 5.1 | 2.0 |
+| copies | 0.9 | 2.4 | 6.8 | 5.0 | 1.0 | 3.2 | 7.1 | 4.1 |
+| fold | 0.1 | 0.4 | 1.3 | 0.4 | 0.2 | 0.7 | 1.7 | 0.7 |
+| report | 0.1 | 0.5 | 3.4 | 0.4 | 0.1 | 0.8 | 3.9 | 2.1 |
+| decide | 0.2 | 0.5 | 1.7 | 0.8 | 0.2 | 0.4 | 2.5 | 0.5 |
+| commit | 1.1 | 2.0 | 4.8 | 1.7 | 1.1 | 2.8 | 5.9 | 4.2 |
+| feed | 0.6 | 0.8 | 1.4 | 0.5 | 0.5 | 0.7 | 1.5 | 0.5 |
+| **all** | **4.7** | **8.2** | **12.4** | **12.4** | **5.2** | **9.8** | **14.9** | **16.4** |
+| **the limit** | **0.7** | | **1.0** | | **0.7** | | **1.0** | |
+
+The limit is now timed before each run: three syncs of 0.19 ms and seven hops of 0.02, on the idle machine. So the median is about seven times the limit. A breach that carries on takes 6.4 ms at either size, with 2.3 to 3.2 in `commit`.
+
+| ms after a window's end | half | 90% | the last |
+|---|---|---|---|
+| 6,000 agents: markers durable; Clears at the reader | 448; 709 | 649; 752 | 20,265 |
+| 15,000 agents, whose markers are spread over a second | 669; 1,236 | 1,088; 1,278 | 20,647 |
+
+| thousandths of a core, from the kernel's counts | all | stripes | compiler | Raft loops | collector | the shard's state | waiting for a core |
+|---|---|---|---|---|---|---|---|
+| 6,000 agents | 1,782 | 709 | 286 | 168 | about 100 | about 95 | 727 |
+| 15,000 agents | 3,401 | 1,701 | 334 | 271 | 206 | 211 | 1,304 |
+
+The only profile of this path at full load ran on a busy machine, with two cores a node (`6ecaa035`, 6,000 agents). A stripe computed for 4.6% of the time, sent and received for 1.4%, was on disk for 6.4%, and waited for work for 88%. The leader's loop computed for 8%, and waited for 91%.
+Of 1.77 cores, the compiler took 0.42; queries, intake and the collector 0.15 each; the fold 0.13; and no other cause over 0.08. Garbage was 118 MB/s, of which queries made 30, against a goal of 20.
+
+**What stands in the way.**
+
+- **The three phases with a sync** take 2.6 ms of the median, where the syncs themselves take 0.6, and each has a p99 of 4 to 7 ms. `copies` was the longest phase in 56 of the slowest 131 new breaches, and `commit` in at least 24.
+  Halving the stripes' round changed nothing. The agents' spools and all three nodes share one disk here, and the threads wait 0.4 s for a core for each second that they run. Which of the two sets the tail was not separated.
+- **A kill at 15,000 agents** costs 529 to 805 ms, mostly in `link` and `copies` in the first half second.
+- **A jam that catches a batch** still gives single waits of tens of milliseconds or more.
+
 ## Why stamps in a mapped file
 
 JFR events would have needed no file format, but a killed node loses its last second of them, and that is the second that a kill's waits need. A stamp in a mapped file costs a clock reading and outlives the process.

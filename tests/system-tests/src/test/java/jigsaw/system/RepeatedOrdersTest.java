@@ -148,6 +148,7 @@ class RepeatedOrdersTest {
     apply("kept", " --from +1h", mission -> withLimit(mission, "radio", 70));
     apply("cancelled", " --from +2h", mission -> withLimit(mission, "crowding", 5));
     order("mission cancel " + jsonOf("mission plans --json").toList().getLast().path("revision"));
+    order("gateway reenrol dock");
     order("agent join-token added");
     order("access add ada --role viewer");
     order("access add bob --role viewer");
@@ -170,7 +171,8 @@ class RepeatedOrdersTest {
         Stream.concat(
                 Stream.of(
                     Borderland.agent("w-1", "west", 0, 300),
-                    Borderland.agent("e-1", "east", Borderland.EAST_M, 300)),
+                    Borderland.agent("e-1", "east", Borderland.EAST_M, 300),
+                    idle("docked").withGateway("dock")),
                 Stream.of("carried", "lost", "retired", "wiped", "rotated", "stolen")
                     .map(RepeatedOrdersTest::idle))
             .toList();

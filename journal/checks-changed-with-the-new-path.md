@@ -17,7 +17,7 @@ Each was read by somebody who had not written it, except where the last column s
 | The simulation's `ChangedTruth` | That made-up blind begins only after the time that the robot's stored markers have sealed | Right |
 | `FailoverTest`, nodes that are far behind | One urgent event goes first, since a lone one now leaves at once. A new test checks that | As strict |
 | `PeopleTest` | It took every route with a body for an order. The gateway's report is none, so it now checks that no token opens that route | **None** |
-| `RepeatedOrdersTest` | It must give every kind of order, so it now gives `gateway reenrol` too | **None** |
+| `RepeatedOrdersTest` | It must give every kind of order, so it now gives `gateway reenrol` too. That showed that the command printed no line to repeat after a restore, which is mended | **None** |
 | `ShiftTest`, the example alerts' metrics | It leaves out a gateway's metric, since its cluster has no gateway. `tests/gateway/cases.py` scrapes that one | **None** |
 | `bench` | A drained node may stop. `many-agents` is now 15,000 agents, and was 18,000 | **None** |
 | The black box's restore case | `evidence` must exit 4 and give the same events. It had expected 0, which 0.7.0 does not give either | Right |

@@ -103,7 +103,10 @@ class ShiftTest {
     }
     // The forecast needs minutes of samples. A gateway's metric needs a gateway, and its own cases
     // in tests/gateway scrape it.
-    assertThat(matches("jigsaw_(?!disk_days_left|gateway_hears_broker)\\w+", example.resolve("alerts.yml")))
+    assertThat(
+            matches(
+                "jigsaw_(?!disk_days_left|gateway_hears_broker)\\w+",
+                example.resolve("alerts.yml")))
         .contains("jigsaw_shard_available")
         .allSatisfy(metric -> assertThat(scraped).contains("# HELP " + metric + " "));
   }

@@ -108,6 +108,10 @@ public final class GatewayCommand {
               .filter(row -> row.hasGateway() && Unicode.same(row.gateway(), name))
               .map(row -> row.name())
               .toList();
+      if (!order.folder().region().isEmpty()) {
+        // A restore is of one region, and the others' robots must then keep their logs.
+        order.repeatWith("--region", order.folder().region());
+      }
       for (int first = 0; first < robots.size(); first += OrderOptions.MOST_ITEMS) {
         ObjectNode fields = common.deepCopy();
         int last = Math.min(robots.size(), first + OrderOptions.MOST_ITEMS);

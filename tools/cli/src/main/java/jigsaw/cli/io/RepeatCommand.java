@@ -23,7 +23,7 @@ public final class RepeatCommand {
   static final String PLANNED = "--planned";
 
   /** Other orders mean the same at any time, and their options may hold secrets. */
-  private static final Set<String> DATED = Set.of("mission", "permit", "agent", "key");
+  private static final Set<String> DATED = Set.of("mission", "permit", "agent", "key", "gateway");
 
   private static final Pattern APPLIES =
       Pattern.compile(

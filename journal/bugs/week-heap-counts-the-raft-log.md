@@ -38,3 +38,10 @@ against a bound of 40.6. After the snapshot at entry 2,000 it had 39.2 MB. The p
 That being the leader did: it adds about 1 MB.
 
 **Not chosen.** Snapshots after a few MB would hide the log from the check, and only make small clusters write more.
+
+## It failed again, after snapshots were made rarer
+
+A change for speed had raised a shard's entries between snapshots from 2,000 to 8,000. MicroRaft keeps a tenth of that number before each snapshot, so a follower then kept 800 entries and not 200.
+That reached back to the day of the large entries. It passed twice here, and failed in CI with 39.8 MB against a bound of 39.3. The next run here failed too, with 39.5 against 38.9.
+
+It was a real loss of a bound, and no fault of the check: no snapshot can follow another sooner than that tenth, so the limit of 32 MiB on the log was four times as loose. The number is 2,000 again, and the test is unchanged.

@@ -13,10 +13,11 @@ package jigsaw.wire;
 public record GroupSettings(int heartbeatMs, int entriesPerSnapshot, int shrinkAfterMs) {
   private static final int SHRINK_AFTER_MS = 10_000;
 
-  private static final int UNHURRIED_ENTRIES = 2000;
-
-  /** A shard's entries are small, so their bytes and their work mostly bring a snapshot sooner. */
-  public static final GroupSettings DEFAULT = new GroupSettings(30, 8000);
+  /**
+   * A follower keeps a tenth of this many entries in its heap after a snapshot, however large they
+   * are, and no snapshot can come sooner than that. So a greater number loosens the heap's bound.
+   */
+  public static final GroupSettings DEFAULT = new GroupSettings(30, 2000);
 
   public GroupSettings {
     if (heartbeatMs < 1 || entriesPerSnapshot < 1 || shrinkAfterMs < 1) {
@@ -30,7 +31,6 @@ public record GroupSettings(int heartbeatMs, int entriesPerSnapshot, int shrinkA
 
   /** For a group whose elections no verdict waits for. Heartbeats are nearly all that it costs. */
   public GroupSettings unhurried() {
-    return new GroupSettings(
-        Math.max(heartbeatMs, 50), Math.min(entriesPerSnapshot, UNHURRIED_ENTRIES), shrinkAfterMs);
+    return new GroupSettings(Math.max(heartbeatMs, 50), entriesPerSnapshot, shrinkAfterMs);
   }
 }

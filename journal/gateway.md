@@ -41,6 +41,14 @@ What remains cannot be told from a delay: a clock that is slow for under a secon
 An `alive` takes no number, so nothing shows that one was lost. If it carried the source's `concerns`, the source is taken to report everything. When the `concerns` do come, they now hold for all
 that the source has said. A source that never repeats them sends the same bytes as one that reports everything. Doubting both would leave Unknown for good every robot that sends only events and was started before its gateway.
 
+So no gateway can give that robot its Clears and also doubt the other. We weighed three ways round it:
+
+| option | why not, or why |
+|---|---|
+| No Clear until a source has sent an `alive` | The contract's simplest robot, which sends only numbered events, would be Unknown for ever |
+| Take the `concerns` of other robots' sources of the same name | A fleet of two models that both say `main` would be Unknown for ever, and a fleet that lost every greeting would still be believed |
+| **Say the `concerns` in the same message as the events** | Chosen, since a message arrives whole or not at all. It needs no code, and `LinesTest` checks it. It binds only sources that report less than everything |
+
 A count with no id can begin anew and come to the same number. That is likely only for a short count, such as that of a camera that has taken no picture yet. So a pause is `blind` if a new count could have come as far in it, at one line a second.
 
 ## VDA 5050

@@ -223,7 +223,7 @@ def main() -> int:
             threading.Thread(target=strike, args=faults, daemon=True).start()
         used: list[float] = []
         timer = threading.Timer(
-            (starts_ms - now_ms()) / 1000, lambda: used.append(cpu_seconds(gateway))
+            (starts_ms - now_ms()) / 1000, lambda: used.extend(map(cpu_seconds, (gateway, broker))),
         )
         timer.start()
         robots = [robot for pair in pairs for robot in pair.robots]
@@ -232,7 +232,10 @@ def main() -> int:
         publish(
             robots, options.rate, ends_ms + (14_000 if options.faults else 1000), options.faults
         )
-        cores = (cpu_seconds(gateway) - used[0]) * 1000 / (now_ms() - starts_ms)
+        cores, broker_cores = (
+            (cpu_seconds(program) - before) * 1000 / (now_ms() - starts_ms)
+            for program, before in zip((gateway, broker), used, strict=True)
+        )
         time.sleep(6)
         shown = feed.records()
         wrong, tally = judge(pairs, final_answers(cluster, starts_ms), shown, starts_ms, windows)
@@ -245,6 +248,7 @@ def main() -> int:
             wrong.append("the feed showed no Violation")
         elif not options.faults:
             print(f"gateway: {cores:.2f} cores, {peak_mib(gateway)} MiB at most")
+            print(f"broker: {broker_cores:.2f} of its one core")
             print(
                 f"from publishing to the operator, {len(waits)} breaches:"
                 f" median {waits[len(waits) // 2]:.1f} ms,"
@@ -256,8 +260,12 @@ def main() -> int:
         gateway.stop()
         broker.stop()
         cluster.down()
-    print(*wrong[:12], f"{len(wrong)} wrong" if wrong else "Every verdict is right.", sep="\n")
-    return 1 if wrong else 0
+    if not wrong:
+        print("Every verdict is right.")
+        return 0
+    print(*wrong[:12], "The gateway's last words:", *gateway.said().splitlines()[-4:], sep="\n")
+    print(f"{len(wrong)} wrong")
+    return 1
 
 
 if __name__ == "__main__":

@@ -315,6 +315,19 @@ class LinesTest {
     assertThat(rig.log().stream().anyMatch(LinesTest::doubtsFirstPictures)).isEqualTo(!reportsAll);
   }
 
+  /** A message arrives whole or not at all, so these concerns cannot be lost apart from a line. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void concernsInEachMessageHoldWhateverTheBrokerLoses(boolean reportsAll) {
+    String concerns = ",\"concerns\":[\"position\"" + (reportsAll ? ",\"collect\"]" : "]");
+    sayUntil(2000);
+    while (nextMs < 51_000) {
+      rig.until(nextMs);
+      send(alive("main", number, nextMs, concerns) + "\n" + say());
+    }
+    assertThat(rig.clearWindows()).isEqualTo(reportsAll ? List.of(2L, 3L, 4L) : List.of());
+  }
+
   private static boolean doubtsFirstPictures(Event event) {
     return event.type() == EventType.BLIND
         && Concerns.of(event).collectionOf("imagery")

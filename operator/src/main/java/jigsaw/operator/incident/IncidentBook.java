@@ -195,6 +195,10 @@ public final class IncidentBook {
                         .ifPresent(all::add));
       }
     }
+    all.removeIf(
+        one ->
+            one.remedy().needsAgentAboard()
+                && GatewayParty.gatewayOf(one.incident().place()).isPresent());
     all.sort(ToDo.BEST_FIRST);
     return all;
   }

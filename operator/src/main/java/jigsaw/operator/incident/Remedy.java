@@ -41,6 +41,11 @@ public enum Remedy {
         });
   }
 
+  /** A robot behind a gateway has no agent of its own, and so nothing to hand in. */
+  boolean needsAgentAboard() {
+    return this == FETCH_RECORD || this == FETCH_SPOOL;
+  }
+
   String words(String agents) {
     return words.formatted(agents);
   }

@@ -83,6 +83,18 @@ class RiskPagesTest {
   }
 
   @Test
+  void nobodyIsToldToFetchTheRecordOfAGatewaysRobot() {
+    shift.mission =
+        shift.mission.withAgents(
+            shift.mission.agents().stream().map(row -> row.withGateway("dock")).toList());
+    shift.hear(lacking(SITES, window(), window(), 1, Missing.Cause.BLIND));
+    pass(1);
+
+    assertThat(shift.only().place()).isEqualTo("gateway:dock");
+    assertThat(shift.toDo()).isEmpty();
+  }
+
+  @Test
   void aLossThatWasLiftedPagesAgainWhenItReturns() {
     pager.add(_ -> {});
     long first = window();

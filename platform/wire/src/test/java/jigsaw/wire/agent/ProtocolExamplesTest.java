@@ -36,7 +36,7 @@ import jigsaw.wire.keys.VerifyingKey;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** Holds the examples of docs/robot/wire-protocol.md to the code. */
+/** Holds the examples of the two pages about the agent protocol to the code. */
 class ProtocolExamplesTest {
   private static final long T = 1_799_128_800_000L;
   private static final long WINDOW = T / 10_000;
@@ -187,7 +187,9 @@ class ProtocolExamplesTest {
   private static Map<String, byte[]> examples() throws IOException {
     Matcher blocks =
         Pattern.compile("```hex ([a-z ]+)\n(.*?)```", Pattern.DOTALL)
-            .matcher(Files.readString(Path.of("../../docs/robot/wire-protocol.md")));
+            .matcher(
+                Files.readString(Path.of("../../docs/robot/wire-protocol.md"))
+                    + Files.readString(Path.of("../../docs/internals/optional-frames.md")));
     Map<String, byte[]> examples = new HashMap<>();
     while (blocks.find()) {
       examples.put(

@@ -41,7 +41,7 @@ public final class GenerateCommand implements Callable<Integer> {
       names = "--preset",
       paramLabel = "NAME",
       description =
-          "demo (the default), standard, lossy, field, shift, regions, busiest-region, rules, region-replay, flapping, reconnect, tenfold or long.")
+          "demo (the default), standard, lossy, field, shift, regions, busiest-region, two-regions, rules, region-replay, flapping, reconnect, tenfold or long.")
   private String preset = "demo";
 
   @Mixin private WorkloadOptions size = new WorkloadOptions();

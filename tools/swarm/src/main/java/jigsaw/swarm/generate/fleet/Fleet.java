@@ -21,6 +21,9 @@ public final class Fleet {
   private static final double AREA_SKEW = 0.6;
   private static final double HUGE_ZONE_SHARE = 0.4;
 
+  /** A quarter of 60,000 agents. */
+  private static final int SQUARES_OF_BUSIEST = 30;
+
   final int regions;
   public final int regionsAcross;
   public final List<WorkArea> areas = new ArrayList<>();
@@ -141,14 +144,15 @@ public final class Fleet {
     return home + 1 < workload.regions() ? home + 1 : Math.max(0, home - 1);
   }
 
-  /** With squares to spare, the first region has a quarter of them, or all if it is run alone. */
   private int homeOf(int square) {
     int others = workload.regions() - 1;
-    int ofFirst =
-        Math.clamp(
-            workload.preset() == Preset.BUSIEST_REGION ? regions : regions / 4,
-            1,
-            regions - others);
+    int wantedByFirst =
+        switch (workload.preset()) {
+          case BUSIEST_REGION -> SQUARES_OF_BUSIEST;
+          case TWO_REGIONS -> regions / 2;
+          default -> regions / 4;
+        };
+    int ofFirst = Math.clamp(wantedByFirst, 1, regions - others);
     return square < ofFirst ? 0 : 1 + (square - ofFirst) * others / (regions - ofFirst);
   }
 

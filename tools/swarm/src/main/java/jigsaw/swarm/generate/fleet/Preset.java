@@ -12,6 +12,7 @@ public enum Preset {
   SHIFT(43_200_000, 6000, 20),
   REGIONS(300_000, 6000, 20),
   BUSIEST_REGION(300_000, 15_500, 20),
+  TWO_REGIONS(300_000, 8200, 20),
   REGION_REPLAY(300_000, 6000, 20),
   FLAPPING(300_000, 6000, 20),
   RECONNECT(300_000, 6000, 20),
@@ -54,7 +55,7 @@ public enum Preset {
 
   /** Whether each of its regions is meant to have nodes of its own. */
   public boolean isRegional() {
-    return this == REGIONS || this == BUSIEST_REGION;
+    return this == REGIONS || this == BUSIEST_REGION || this == TWO_REGIONS;
   }
 
   public boolean hasLossyLinks() {

@@ -62,7 +62,7 @@ public record Workload(
 
   /** How many regions its roster has. */
   public int regions() {
-    int most = preset == Preset.BUSIEST_REGION ? 2 : MOST_HOMES;
+    int most = preset == Preset.REGIONS ? MOST_HOMES : 2;
     return preset.isRegional() ? Math.min(most, squares()) : squares();
   }
 

@@ -181,12 +181,16 @@ final class Stopwatch {
   private long firstProofMs(long window, Seals seals) {
     LongPredicate proved =
         atMs -> pieces.broken(subject.place(), window, window, seals.heldAt(atMs)).get(0);
+    long tooSoonMs = mission.startOf(window);
+    // Most broken windows carry on a breach, and one weighing settles those.
+    if (proved.test(tooSoonMs)) {
+      return tooSoonMs;
+    }
     if (!proved.test(Arrivals.IN_THE_END)) {
       return Arrivals.NEVER;
     }
-    long tooSoonMs = mission.startOf(window) - 1;
-    long enoughMs = tooSoonMs + 1;
-    for (long stepMs = mission.windowMs(); !proved.test(enoughMs); stepMs *= 2) {
+    long enoughMs = tooSoonMs + mission.windowMs();
+    for (long stepMs = 2 * mission.windowMs(); !proved.test(enoughMs); stepMs *= 2) {
       tooSoonMs = enoughMs;
       enoughMs += stepMs;
     }

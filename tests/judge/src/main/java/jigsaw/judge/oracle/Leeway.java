@@ -16,6 +16,9 @@ record Leeway(
 
   /** What a monitor must allow for stays as it is. */
   Leeway widenedBy(long ms) {
+    if (ms == 0) {
+      return this;
+    }
     List<WeightedSpans.Span> wider =
         possibly.stream()
             .map(

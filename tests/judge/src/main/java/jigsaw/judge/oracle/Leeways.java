@@ -31,6 +31,7 @@ final class Leeways {
   private final int agent;
   private final AgentSpec spec;
   private final OracleRule rule;
+  private final NearbyPlaces nearby;
   private final Tolerance tolerance;
   private final long clockMs;
   private final long endMs;
@@ -57,6 +58,7 @@ final class Leeways {
     this.trace = trace;
     this.agent = agent;
     this.rule = rule;
+    nearby = new NearbyPlaces(rule);
     mission = trace.mission();
     log = trace.log(agent);
     spec = mission.agents().get(agent);
@@ -387,7 +389,7 @@ final class Leeways {
             event.lonE7() + runE7,
             event.latE7() - riseE7,
             event.latE7() + riseE7);
-    List<Integer> places = rule.placesTouching(around);
+    List<Integer> places = nearby.touching(around);
     places.removeIf(
         place ->
             !rule.shape(place).holds(event.latE7(), event.lonE7())

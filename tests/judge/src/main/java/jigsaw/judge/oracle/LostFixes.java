@@ -1,7 +1,9 @@
 package jigsaw.judge.oracle;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Fix;
@@ -11,13 +13,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts an agent with no fix, and what it logged, at every place where it could have been. */
 record LostFixes(
-    Oracle oracle, OracleRule rule, OracleReach reach, Afterwards afterwards, List<Loss> losses) {
+    Oracle oracle,
+    OracleRule rule,
+    OracleReach reach,
+    Afterwards afterwards,
+    AgentsInRange inRange,
+    Map<Integer, List<Loss>> lossesByAgent) {
   /** Times may be rounded outwards to the whole second. */
   private static final long ROUNDING_MS = 1000;
 
   /** {@code inTheEnd} is for a monitor that has all late records, and every later fix sealed. */
   List<Leeway> at(int place, boolean inTheEnd) {
-    return losses.stream()
+    return (lossesByAgent.isEmpty() ? IntStream.empty() : inRange.of(place))
+        .boxed()
+        .flatMap(agent -> lossesByAgent.getOrDefault(agent, List.of()).stream())
         .flatMap(loss -> Stream.ofNullable(leewayOf(loss, place, inTheEnd)))
         .toList();
   }

@@ -1,11 +1,11 @@
 package jigsaw.judge.oracle;
 
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -26,7 +26,7 @@ public final class OracleBlockers {
   private final Afterwards afterwards;
   private final LostFixes lostFixes;
   private final List<Off> offsCutShort;
-  private final List<Optional<int[]>> placesInRange;
+  private final AgentsInRange inRange;
 
   private record Off(int agent, int seq) {}
 
@@ -36,14 +36,6 @@ public final class OracleBlockers {
     mission = oracle.mission();
     markers = oracle.markers();
     reach = new OracleReach(oracle, rule);
-    placesInRange =
-        IntStream.range(0, mission.agents().size())
-            .parallel()
-            .mapToObj(
-                agent ->
-                    Optional.ofNullable(reach.placesInRange(agent))
-                        .filter(_ -> oracle.breaches(agent).isEmpty()))
-            .toList();
     offsCutShort =
         IntStream.range(0, mission.agents().size())
             .parallel()
@@ -64,13 +56,12 @@ public final class OracleBlockers {
             .toList();
     losses = all.stream().filter(loss -> loss.logged() == null).toList();
     afterwards = new Afterwards(oracle, reach);
-    lostFixes =
-        new LostFixes(
-            oracle,
-            rule,
-            reach,
-            afterwards,
-            all.stream().filter(loss -> loss.logged() != null).toList());
+    Map<Integer, List<Loss>> unplaced =
+        all.stream()
+            .filter(loss -> loss.logged() != null)
+            .collect(Collectors.groupingBy(Loss::agent));
+    inRange = new AgentsInRange(oracle, rule, reach, unplaced);
+    lostFixes = new LostFixes(oracle, rule, reach, afterwards, inRange, unplaced);
   }
 
   LostFixes lostFixes() {
@@ -79,16 +70,9 @@ public final class OracleBlockers {
 
   /** The unsealed agents that block an ideal monitor at this time. */
   public IntStream ideallyAwaited(int place, long window, Seals seals, long atMs) {
-    return seals
-        .unsealed(window, atMs)
-        .filter(agent -> !staysAway(agent, place))
+    return inRange
+        .unsealed(place, window, seals, atMs)
         .filter(agent -> reaches(agent, seals.sealedThrough(agent, atMs), place, window));
-  }
-
-  /** A large run has a million verdicts, and a thousand unsealed agents for each. */
-  private boolean staysAway(int agent, int place) {
-    Optional<int[]> near = placesInRange.get(agent);
-    return near.isPresent() && Arrays.binarySearch(near.get(), place) < 0;
   }
 
   /**
@@ -118,9 +102,8 @@ public final class OracleBlockers {
                         agent, window, atMs, seq -> hearing.knows(agent, seq, endMs)))
             .filter(agent -> alwaysReached(agent, window - 1, place, window));
     IntStream unsealed =
-        earliest
-            .unsealed(window, atMs)
-            .filter(agent -> !staysAway(agent, place))
+        inRange
+            .unsealed(place, window, earliest, atMs)
             .filter(
                 agent -> {
                   long sealed = earliest.sealedThrough(agent, atMs);
@@ -200,8 +183,8 @@ public final class OracleBlockers {
 
   /** The unsealed agents that block a monitor that is ideal but rounds reach as far as it may. */
   public IntStream awaitedAfterRounding(int place, long window, Seals seals, long atMs) {
-    return seals
-        .unsealed(window, atMs)
+    return inRange
+        .unsealed(place, window, seals, atMs)
         .filter(agent -> mayReach(agent, seals.sealedThrough(agent, atMs), place, window));
   }
 

@@ -1,5 +1,7 @@
 package jigsaw.judge.oracle;
 
+import java.util.List;
+import java.util.Optional;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Fix;
@@ -109,31 +111,26 @@ final class OracleReach {
   }
 
   /**
-   * The only places, ascending, for which {@link #surely} can hold from any of the agent's anchors;
-   * null if its range does not tell. This only saves time.
+   * The only places for which {@link #possibly} or {@link #surely} can hold, from one of these
+   * anchors or from none. It is absent if the agent's range does not tell.
    */
-  int @Nullable [] placesInRange(int agent) {
+  Optional<List<Integer>> placesInRange(int agent, List<Fix> anchors) {
     RangeLimit rangeLimit = oracle.mission().agents().get(agent).rangeLimit();
+    double leastSlackM = errorM * 0.999 - MEASURING_M;
     if (rangeLimit == null
         || everywhere()
-        || !oracle.mission().service(agent).standDowns().isEmpty()) {
-      return null;
-    }
-    Markers markers = oracle.markers();
-    for (long window = markers.firstWindow() - 1; window <= markers.lastWindow(); window++) {
-      if (rangeLimitKept(agent, markers.anchor(agent, window), 0, errorM * 1.001 + MEASURING_M)
-          == null) {
-        return null;
-      }
+        || !oracle.mission().service(agent).standDowns().isEmpty()
+        || anchors.stream().anyMatch(one -> rangeLimitKept(agent, one, 0, leastSlackM) == null)) {
+      return Optional.empty();
     }
     // A metre is at most 91 units of latitude, and up to 60 degrees at most twice that of
     // longitude.
-    double latE7 = 100 * (rangeLimit.rangeM() + errorM + rangeM(agent));
+    double latE7 = 100 * rounded(rangeLimit.rangeM() + errorM + rangeM(agent));
     Envelope box = new Envelope(new Coordinate(rangeLimit.baseLonE7(), rangeLimit.baseLatE7()));
     box.expandBy(2 * latE7, latE7);
     return new Envelope(-179e7, 179e7, -60e7, 60e7).contains(box)
-        ? rule.placesTouching(box).stream().mapToInt(place -> place).sorted().toArray()
-        : null;
+        ? Optional.of(rule.placesTouching(box))
+        : Optional.empty();
   }
 
   /** The agent's area, unless the anchor lies further outside it than that. */

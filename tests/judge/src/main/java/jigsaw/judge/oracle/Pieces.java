@@ -78,6 +78,9 @@ public final class Pieces {
    * bears on it. An off that one of {@code returns} follows promises nothing.
    */
   public IntStream parked(int place, long window, Held held, Held returns) {
+    if (rule.type() != OracleRule.Type.OCCUPANCY) {
+      return IntStream.empty();
+    }
     Held promised = held.withPromises(returns);
     List<Visit> offs =
         near(place, window, window)
@@ -93,7 +96,7 @@ public final class Pieces {
 
   private boolean promisesMore(Visit visit, long window, Held held, Held promised) {
     return trace.log(visit.agent).events(visit.firstSeq, visit.lastSeq).stream()
-        .filter(event -> event.type() == EventType.OFF && rule.type() == OracleRule.Type.OCCUPANCY)
+        .filter(event -> event.type() == EventType.OFF)
         .anyMatch(
             off ->
                 stayedUntilMs(visit, off, held)

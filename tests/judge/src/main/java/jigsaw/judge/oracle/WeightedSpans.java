@@ -17,10 +17,12 @@ final class WeightedSpans {
   /** Weight over {@code [fromMs, toMs)}. */
   record Span(long fromMs, long toMs, int key, long weight) {}
 
+  private record Times(long fromMs, long toMs) {}
+
   private record Step(long atMs, Span span, int direction) {}
 
   private final List<Span> spans = new ArrayList<>();
-  private final Map<Long, Integer> addingUpByStart = new HashMap<>();
+  private final Map<Times, Integer> addingUpByTimes = new HashMap<>();
 
   /** Joins the span with an earlier one where that changes nothing, which keeps the list short. */
   void add(long fromMs, long toMs, int key, long weight) {
@@ -28,11 +30,11 @@ final class WeightedSpans {
       return;
     }
     Span last = spans.isEmpty() || spans.getLast().key != key ? null : spans.getLast();
-    int twin = key == ADDS_UP ? addingUpByStart.getOrDefault(fromMs, -1) : -1;
-    if (twin >= 0 && spans.get(twin).toMs == toMs) {
+    int twin = key == ADDS_UP ? addingUpByTimes.getOrDefault(new Times(fromMs, toMs), -1) : -1;
+    if (twin >= 0) {
       spans.set(twin, new Span(fromMs, toMs, key, Math.addExact(spans.get(twin).weight, weight)));
     } else if (key == ADDS_UP) {
-      addingUpByStart.put(fromMs, spans.size());
+      addingUpByTimes.put(new Times(fromMs, toMs), spans.size());
       spans.add(new Span(fromMs, toMs, key, weight));
     } else if (last != null && last.fromMs <= fromMs && fromMs <= last.toMs) {
       spans.set(spans.size() - 1, new Span(last.fromMs, Math.max(last.toMs, toMs), key, weight));

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import jigsaw.client.ClusterFolder;
+import jigsaw.core.region.MissionSplit;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Verdict;
@@ -107,19 +109,31 @@ record RunAnalysis(Judgement judgement, IngestRates ingestRates, List<String> pr
         audit == null ? Judge.judgeVerdicts(oracle, run) : Judge.judge(oracle, run, audit);
     if (options.regional()
         && options.faults().stream()
-            .allMatch(one -> !one.suspendsPromptness() || one.kind() == NodeFault.Kind.CUT_OFF)) {
-      // The judge excuses all waits during a cut, but promise 6 only those at borders.
-      PlaceHomes homes = new PlaceHomes(scenario.mission());
-      judgement.timing().waits().stream()
-          .filter(
-              wait ->
-                  wait.kind() == Timing.Kind.LIVE
-                      && wait.owedMs() > (double) run.deadlineMs()
-                      && !homes.isAtBorder(wait))
-          .findFirst()
+            .allMatch(one -> !one.suspendsPromptness() || one.kind().takesARegion())) {
+      lateWithinARegion(judgement.timing(), run.deadlineMs(), scenario.mission(), options.faults())
           .ifPresent(wait -> problems.add("a Violation within a region came late: " + wait));
     }
     return new RunAnalysis(judgement, ingestRates, problems);
+  }
+
+  /**
+   * The judge excuses all waits while a region is cut off or lost. But promise 6 excuses only those
+   * at borders, and those of the lost region itself.
+   */
+  private static Optional<Timing.Wait> lateWithinARegion(
+      Timing timing, long deadlineMs, Mission mission, List<NodeFault> faults) {
+    PlaceHomes homes = new PlaceHomes(mission);
+    List<String> regions = MissionSplit.regionsOf(mission);
+    List<String> lost =
+        faults.stream()
+            .filter(fault -> fault.kind() == NodeFault.Kind.LOSE)
+            .map(fault -> regions.get(BenchOptions.regionOf(fault.nodes().getFirst())))
+            .toList();
+    return timing.waits().stream()
+        .filter(wait -> wait.kind() == Timing.Kind.LIVE && wait.owedMs() > (double) deadlineMs)
+        .filter(wait -> !homes.isAtBorder(wait))
+        .filter(wait -> !lost.contains(homes.of(wait.rule(), wait.place())))
+        .findFirst();
   }
 
   private static List<String> falseClears(

@@ -7,7 +7,7 @@ No page about a shard may come from then on. `--control` hands nothing back.
 
 import time
 
-from rig import CONTROL, now_ms, play
+from trial import CONTROL, now_ms, play
 
 
 def steps(t):

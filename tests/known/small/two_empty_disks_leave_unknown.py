@@ -7,7 +7,7 @@
 Expected (failures.md: "Nothing is lost"), as in 0.6.0: all windows end Clear. --control wipes only n1.
 """
 
-from rig import CONTROL, now_ms, play
+from trial import CONTROL, now_ms, play
 
 
 def steps(t):

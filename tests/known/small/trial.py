@@ -18,13 +18,12 @@ import tempfile
 import threading
 import time
 import traceback
-from datetime import UTC, datetime, timezone
+from datetime import UTC, datetime
 from http.client import HTTPException, HTTPSConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 JIGSAW = str(Path("jigsaw").resolve())
-OLD = os.environ.get("OLD_JIGSAW")  # The launcher of release 0.6.0.
 CONTROL = "--control" in sys.argv
 BEGAN = time.time()
 WINDOW_MS = 2000
@@ -38,10 +37,6 @@ ENVIRONMENT = os.environ | {
 
 class SetUp(Exception):
     pass
-
-
-def say(*words):
-    print(f"[{time.time() - BEGAN:5.1f}]", *words, flush=True)
 
 
 def now_ms():
@@ -220,59 +215,24 @@ class Pager:
         threading.Thread(target=self.server.serve_forever, daemon=True).start()
 
 
-class Alertmanager:
-    """Keeps the latest post of each set of labels, and lists those that have not ended."""
-
-    def __init__(self, port):
-        self.url, self.posts = f"http://127.0.0.1:{port}", []
-        outer = self
-
-        class Handler(BaseHTTPRequestHandler):
-            def do_POST(self):
-                outer.posts += json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-                self.answer(b"")
-
-            def do_GET(self):
-                self.answer(json.dumps(outer.firing()).encode())
-
-            def answer(self, body):
-                self.send_response(200)
-                self.send_header("Content-Length", str(len(body)))
-                self.end_headers()
-                self.wfile.write(body)
-
-            def log_message(self, *_):
-                pass
-
-        self.server = ThreadingHTTPServer(("127.0.0.1", port), Handler)
-        threading.Thread(target=self.server.serve_forever, daemon=True).start()
-
-    def firing(self):
-        latest = {json.dumps(alert["labels"], sort_keys=True): alert for alert in self.posts}
-        return [alert for alert in latest.values() if ms(alert["endsAt"]) > now_ms()]
-
-
 class Trial:
     """Regions lie in a row, 6 km apart. Each has a zone (rule `radio`) and a site (rule `jigsaw`)."""
 
     def __init__(self):
-        self.dir = Path(tempfile.mkdtemp(prefix="jigsaw-takeover-"))
+        self.dir = Path(tempfile.mkdtemp(prefix="jigsaw-trial-"))
         self.c = self.dir / "c"
-        self.base, self.program = free_ports(), JIGSAW
+        self.base = free_ports()
         self.children, self.nodes, self.relays, self.homes = [], {}, {}, {}
         self.agents, self.robots, self.numbers = {}, {}, {}
 
-    def spawn(self, *words, program=None, **how):
-        child = subprocess.Popen(
-            [program or self.program, *map(str, words)], text=True, env=ENVIRONMENT, **how
-        )
+    def spawn(self, *words, **how):
+        child = subprocess.Popen([JIGSAW, *map(str, words)], text=True, env=ENVIRONMENT, **how)
         self.children.append(child)
         return child
 
-    def run(self, *words, ok=True, timeout=150, program=None):
+    def run(self, *words, ok=True, timeout=150):
         child = self.spawn(
             *words,
-            program=program,
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,
@@ -282,14 +242,6 @@ class Trial:
         except subprocess.TimeoutExpired:
             child.kill()
             out, err = child.communicate()
-        if os.environ.get("LOUD"):
-            say(
-                "OLD" if (program or self.program) == OLD else "new",
-                *words[:5],
-                "->",
-                child.returncode,
-                (out.strip()[-700:] + " | " + err.strip()[-700:]),
-            )
         if ok and child.returncode:
             raise SetUp(
                 f"{' '.join(map(str, words[:3]))} exited {child.returncode}: {err.strip()[-900:]}"
@@ -402,10 +354,6 @@ class Trial:
             if region in (caller, self.homes.get(callee)):
                 relay.cut()
 
-    def heal(self):
-        for relay in self.relays.values():
-            relay.whole = True
-
     def start(self, *nodes):
         for node in nodes:
             settings = self.home(node) / "node.properties"  # Fewer heartbeats spare the cores.
@@ -418,17 +366,6 @@ class Trial:
             self.nodes[node] = self.spawn(
                 "node", self.home(node), stdin=subprocess.DEVNULL, stdout=log, stderr=log
             )
-
-    def roll(self, program, *nodes):
-        """Restarts them one at a time with that release."""
-        commands = self.program
-        for node in nodes:
-            self.ask("cluster", "ready")
-            self.kill(node)
-            self.program = program
-            self.start(node)
-            self.program = commands
-            self.await_ready(node)
 
     def start_robots(self, *names, **how):
         self.robots |= {name: Robot(self, name, **how) for name in names}
@@ -557,9 +494,6 @@ class Trial:
 
     def pager(self, number=0):
         return Pager(self.base + 150 + number)
-
-    def alertmanager(self):
-        return Alertmanager(self.base + 155)
 
     def close(self):
         for child in self.children:

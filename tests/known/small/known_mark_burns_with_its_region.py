@@ -7,10 +7,9 @@ Steps: north has a Clear, which is mirrored. North is cut off. Its robot reports
 Expected: that window is not a plain Clear. --control lets the record be mirrored.
 """
 
-from borrow import borrow
+import time
 
-borrow("takeover")
-from rig import *
+from trial import CONTROL, WINDOW_MS, now_ms, play, until
 
 
 def steps(t):

@@ -72,18 +72,23 @@ public final class NettyHost implements Host, AutoCloseable {
 
   @Override
   public Loop newLoop(String name) {
-    return start(name, true);
+    return prompt(start(name, true));
   }
 
   @Override
   public Loop newWorker(String name) {
-    return start(name, false);
+    return prompt(start(name, false));
+  }
+
+  private static Loop prompt(Loop loop) {
+    loop.execute(TimeSlices::shorten);
+    return loop;
   }
 
   @Override
   @SuppressWarnings("ThreadPriorityCheck") // Only the waits depend on it.
   public Loop newBackgroundWorker(String name) {
-    Loop worker = newWorker(name);
+    Loop worker = start(name, false);
     worker.execute(() -> Thread.currentThread().setPriority(Thread.MIN_PRIORITY));
     return worker;
   }

@@ -1,7 +1,14 @@
 package jigsaw.net;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import jigsaw.host.Loop;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -30,6 +37,44 @@ class NettyHostTest {
     assertThat(Thread.interrupted()).isTrue();
     assertThat(read).isEqualTo(content);
     assertThat(disk.list()).containsExactly("file");
+  }
+
+  @Test
+  void onlyThreadsThatAViolationMayWaitForGetShortTimeSlices(@TempDir Path folder) {
+    try (NettyHost host = new NettyHost(folder, failures::add)) {
+      String usual = sliceOf(host.newBackgroundWorker("compaction"));
+      // A thread under another policy is left alone.
+      assumeTrue(takesRequests() && !usual.isEmpty() && schedulerField("policy").equals("0"));
+
+      assertThat(Long.parseLong(usual)).isGreaterThan(TimeSlices.SHORT_NANOS);
+      assertThat(List.of(sliceOf(host.newLoop("stripe")), sliceOf(host.newWorker("journal"))))
+          .containsOnly(String.valueOf(TimeSlices.SHORT_NANOS));
+    }
+  }
+
+  private static boolean takesRequests() {
+    int[] version =
+        Stream.of(System.getProperty("os.version", "").split("\\D+", -1))
+            .limit(2)
+            .mapToInt(Integer::parseInt)
+            .toArray();
+    return Arrays.compare(version, new int[] {6, 12}) >= 0;
+  }
+
+  private static String sliceOf(Loop loop) {
+    return CompletableFuture.supplyAsync(() -> schedulerField("se.slice"), loop).join();
+  }
+
+  private static String schedulerField(String name) {
+    try (Stream<String> lines = Files.lines(Path.of("/proc/thread-self/sched"))) {
+      return lines
+          .filter(line -> line.startsWith(name + " "))
+          .map(line -> line.substring(line.lastIndexOf(' ') + 1))
+          .findAny()
+          .orElse("");
+    } catch (IOException _) {
+      return "";
+    }
   }
 
   @Test

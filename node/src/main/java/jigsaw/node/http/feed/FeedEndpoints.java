@@ -1,5 +1,6 @@
 package jigsaw.node.http.feed;
 
+import jigsaw.net.TimeSlices;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.Iterator;
@@ -125,7 +126,13 @@ public final class FeedEndpoints {
    */
   private static void onPlatformThread(Callable<?> stream) throws IOException {
     FutureTask<?> task = new FutureTask<>(stream);
-    ResourceGuard.start(Thread.ofPlatform().daemon().name("feed").unstarted(task), _ -> task.run());
+    Runnable promptly =
+        () -> {
+          TimeSlices.shorten();
+          task.run();
+        };
+    ResourceGuard.start(
+        Thread.ofPlatform().daemon().name("feed").unstarted(promptly), _ -> task.run());
     try {
       task.get();
     } catch (InterruptedException e) {

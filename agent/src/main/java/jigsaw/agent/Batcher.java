@@ -209,6 +209,7 @@ final class Batcher {
     if (urgent) {
       urgentFlushMs = Alarm.nowMs(group.loop());
     }
+    boolean unhurried = !urgent && isLive() && timedFor != Urgency.SOON && timedFor != Urgency.NOW;
     Flush flush = new Flush(takeGathered(), urgent, isLive(), group.spool().syncsBegun());
     if (overtaken != null) {
       flush.items.addAll(overtaken.items);
@@ -219,7 +220,11 @@ final class Batcher {
     }
     waiting = flush;
     syncsAwaited++;
-    group.spool().whenSynced(urgent, flush);
+    if (unhurried) {
+      group.spool().whenSyncedUnhurried(flush);
+    } else {
+      group.spool().whenSynced(urgent, flush);
+    }
   }
 
   void close() {

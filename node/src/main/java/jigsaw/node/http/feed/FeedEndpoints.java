@@ -1,6 +1,5 @@
 package jigsaw.node.http.feed;
 
-import jigsaw.net.TimeSlices;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.Iterator;
@@ -19,6 +18,7 @@ import jigsaw.core.bytes.MalformedException;
 import jigsaw.files.text.Durations;
 import jigsaw.files.text.Json;
 import jigsaw.net.ResourceGuard;
+import jigsaw.net.TimeSlices;
 import jigsaw.node.http.reads.VerdictEndpoint;
 import jigsaw.node.http.request.ApiException;
 import jigsaw.node.http.request.FeedHead;

@@ -26,6 +26,7 @@ import jigsaw.control.Control;
 import jigsaw.host.Loop;
 import jigsaw.net.NettyHost;
 import jigsaw.net.ResourceGuard;
+import jigsaw.regions.mirror.TakeOverRoom;
 import jigsaw.regions.takeover.StandInHost;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +46,7 @@ final class StandInThreads implements StandInHost, AutoCloseable {
   private final Control control;
   private final LongSupplier machineMs;
   private final Loop starter;
+  private final ProcessMeter meter = new ProcessMeter();
   private final Map<String, Thread> running = new ConcurrentHashMap<>();
 
   /**
@@ -56,6 +58,11 @@ final class StandInThreads implements StandInHost, AutoCloseable {
     this.control = control;
     this.own = own;
     this.machineMs = machineMs;
+  }
+
+  @Override
+  public TakeOverRoom.Meter meter() {
+    return meter;
   }
 
   @Override

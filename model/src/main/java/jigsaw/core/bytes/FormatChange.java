@@ -97,6 +97,8 @@ public enum FormatChange {
   PARKED_CAUSE(4),
   /** A mirror's changes are compressed with zstd, and not deflated. */
   ZSTD_MIRRORS(4),
+  /** A partner says what room it has for a take-over. */
+  PARTNERS_HEADROOM(4),
   /** A journal of evidence notes what has become durable. */
   JOURNALED_DURABILITY(4),
   /** Squads hold back a zone's totals, for which an earlier shard would not allow. */

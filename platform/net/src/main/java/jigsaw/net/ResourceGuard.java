@@ -140,6 +140,12 @@ public final class ResourceGuard {
     }
   }
 
+  /** Sockets count too. The count may be a few seconds old. */
+  public synchronized long openFiles() {
+    recountIfDue();
+    return openFiles;
+  }
+
   /** Whether agents are refused for lack of files, so that any which can be spared should go. */
   public synchronized boolean isShortOfFiles() {
     recountIfDue();

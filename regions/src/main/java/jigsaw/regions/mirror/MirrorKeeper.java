@@ -3,6 +3,7 @@ package jigsaw.regions.mirror;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.api.proto.RegionMessages;
 import jigsaw.api.region.RegionMap;
 import jigsaw.control.region.RegionLinks;
@@ -29,6 +30,7 @@ public final class MirrorKeeper {
   private final Host host;
   private final Loop worker;
   private final RegionLinks links;
+  private final TakeOverRoom.Meter meter;
 
   /** It has an empty file for each image, since a disk lists no folders. */
   private final Disk register;
@@ -37,7 +39,8 @@ public final class MirrorKeeper {
 
   private final Map<String, ImageReceiver> receivers = new TreeMap<>();
 
-  public MirrorKeeper(Host host, RegionLinks links) {
+  public MirrorKeeper(Host host, RegionLinks links, TakeOverRoom.Meter meter) {
+    this.meter = meter;
     this.host = host;
     this.links = links;
     register = host.disk(FOLDER);
@@ -107,10 +110,13 @@ public final class MirrorKeeper {
   private void take(RegionLinks.Sender from, byte[] message) {
     RegionMap.Region region = links.regionMap().region(from.region()).orElseThrow();
     if (from.epoch() == region.epoch() && from.node() < region.nodes().size()) {
-      ImageReply reply =
+      ImageReply.Builder reply =
           receiverOf(region.nodes().get(from.node()).name())
-              .take(RegionMessages.parse(ImageStep.parser(), message));
-      links.send(from.region(), from.node(), MirrorSource.REPLIES, reply.toByteArray());
+              .take(RegionMessages.parse(ImageStep.parser(), message)).toBuilder();
+      if (FormatChange.PARTNERS_HEADROOM.isInUse()) {
+        meter.latest().map(TakeOverRoom.Reading::spare).ifPresent(reply::setSpare);
+      }
+      links.send(from.region(), from.node(), MirrorSource.REPLIES, reply.build().toByteArray());
     }
   }
 

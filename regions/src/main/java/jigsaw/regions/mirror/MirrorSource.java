@@ -28,6 +28,7 @@ import jigsaw.regions.image.TrackedHost;
 import jigsaw.schema.image.ImageReply;
 import jigsaw.schema.image.ImageStamp;
 import jigsaw.schema.image.ImageStep;
+import jigsaw.schema.image.MachineRoom;
 import jigsaw.schema.mirror.MirrorWord;
 import org.jspecify.annotations.Nullable;
 
@@ -50,10 +51,12 @@ public final class MirrorSource {
   private final RegionLinks links;
   private final Control control;
   private final Supplier<CompletableFuture<Boolean>> upToDate;
+  private final TakeOverRoom.Meter meter;
   private final ImageSender sender;
   private final RegionOrigin origin;
   private final Map<Integer, MirrorWord> words = new TreeMap<>();
   private @Nullable Keeper keeper;
+  private @Nullable MachineRoom keepersSpare;
   private boolean checking;
 
   /**
@@ -77,7 +80,9 @@ public final class MirrorSource {
       RegionLinks links,
       Control control,
       Configuration first,
-      Supplier<CompletableFuture<Boolean>> upToDate) {
+      Supplier<CompletableFuture<Boolean>> upToDate,
+      TakeOverRoom.Meter meter) {
+    this.meter = meter;
     this.peers = peers;
     this.links = links;
     this.control = control;
@@ -139,6 +144,7 @@ public final class MirrorSource {
             .orElse(null);
     if (!Objects.equals(next, keeper)) {
       keeper = next;
+      keepersSpare = null;
       heldMs = 0;
       sender.startAgain();
     }
@@ -161,7 +167,9 @@ public final class MirrorSource {
 
   private void onReply(RegionLinks.Sender from, byte[] message) {
     if (keeper != null && keeper.region.equals(from.region()) && keeper.node == from.node()) {
-      sender.hear(RegionMessages.parse(ImageReply.parser(), message));
+      ImageReply reply = RegionMessages.parse(ImageReply.parser(), message);
+      keepersSpare = reply.hasSpare() ? reply.getSpare() : null;
+      sender.hear(reply);
       if (sender.refusal().isEmpty()) {
         trustedUntilNanos = worker.monotonicNanos() + SILENCE_NANOS;
       }
@@ -173,6 +181,7 @@ public final class MirrorSource {
         MirrorWord.newBuilder().setThroughMs(heldMs).setFoundedMs(origin.foundedMs());
     if (keeper != null) {
       word.setKeeper(keeper.name)
+          .setShortage(shortageOf(keeper))
           .setRefusal(
               sender.refusal().isEmpty()
                   ? ""
@@ -181,6 +190,15 @@ public final class MirrorSource {
     byte[] message = word.build().toByteArray();
     IntStream.range(0, control.current().placement().nodes().size())
         .forEach(node -> peers.send(node, WORDS, message));
+  }
+
+  private String shortageOf(Keeper host) {
+    MachineRoom spare = keepersSpare;
+    String name = control.current().placement().nodes().get(peers.self()).name();
+    return meter
+        .latest()
+        .map(own -> spare == null ? "" : TakeOverRoom.shortage(host.name, spare, name, own.used()))
+        .orElse("");
   }
 
   private void onWord(int node, MirrorWord word) {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import jigsaw.api.region.RegionMap;
 import jigsaw.schema.mirror.MirrorWord;
@@ -18,9 +19,10 @@ import jigsaw.wire.Placement;
  * @param throughMs all that was acknowledged or committed before this time is synced on two of the
  *     partner's machines; 0 until that first holds
  * @param refusal why the partner takes nothing, for a person; or empty
+ * @param shortage what the partner lacks for a take-over, for a person; or empty
  */
-public record MirrorStatus(String partner, long throughMs, String refusal) {
-  public static final MirrorStatus NONE = new MirrorStatus("", 0, "");
+public record MirrorStatus(String partner, long throughMs, String refusal, String shortage) {
+  public static final MirrorStatus NONE = new MirrorStatus("", 0, "", "");
 
   /**
    * Each squad and Raft group is as far as the second of the machines that have its members'
@@ -41,11 +43,13 @@ public record MirrorStatus(String partner, long throughMs, String refusal) {
             .mapToLong(set -> throughMs(set, kept))
             .min()
             .orElse(0),
-        kept.values().stream()
-            .map(MirrorWord::getRefusal)
-            .filter(text -> !text.isEmpty())
-            .findFirst()
-            .orElse(""));
+        firstSaid(kept, MirrorWord::getRefusal),
+        firstSaid(kept, MirrorWord::getShortage));
+  }
+
+  private static String firstSaid(
+      Map<Integer, MirrorWord> words, Function<MirrorWord, String> field) {
+    return words.values().stream().map(field).filter(text -> !text.isEmpty()).findFirst().orElse("");
   }
 
   private static long throughMs(List<Integer> members, Map<Integer, MirrorWord> words) {

@@ -17,6 +17,7 @@ import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
 import jigsaw.regions.image.TrackedHost;
+import jigsaw.regions.mirror.TakeOverRoom;
 import jigsaw.regions.mirror.MirrorKeeper;
 import jigsaw.regions.mirror.MirrorSource;
 import jigsaw.regions.mirror.MirrorStatus;
@@ -39,6 +40,10 @@ public final class RegionGuard implements Mirroring {
   private final HostWatch hosts;
   private final HandoverDesk desk;
   private final CompletableFuture<?> withdrawn;
+
+  /** A stand-in has none, since it shares its process with its host. */
+  private volatile TakeOverRoom.Meter meter = TakeOverRoom.Meter.NONE;
+
   private volatile ToAgent.@Nullable Partner partner;
 
   /**
@@ -68,8 +73,8 @@ public final class RegionGuard implements Mirroring {
     Loop worker = disks.newWorker("take-overs");
     source =
         new MirrorSource(
-            parts.data, parts.peers, parts.regions.links(), control, parts.first, parts.upToDate);
-    keeper = new MirrorKeeper(disks, parts.regions.links());
+            parts.data, parts.peers, parts.regions.links(), control, parts.first, parts.upToDate, () -> meter.latest());
+    keeper = new MirrorKeeper(disks, parts.regions.links(), () -> meter.latest());
     nodes =
         NodeCalls.among(
             parts.peers, () -> control.current().placement(), worker, disks.newRandom());
@@ -115,6 +120,7 @@ public final class RegionGuard implements Mirroring {
         new StandInNodes(disks, keeper, nodes, control::current, host, markAsOwn);
     control.subscribe(keeper.worker(), _ -> standIns.follow());
     planner.offer(keeper, host);
+    meter = host.meter();
     new SpareOffers(control, regions, host, keeper.worker()).start();
   }
 

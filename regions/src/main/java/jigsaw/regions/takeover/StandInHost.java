@@ -1,9 +1,15 @@
 package jigsaw.regions.takeover;
 
 import jigsaw.api.configuration.Lineage;
+import jigsaw.regions.mirror.TakeOverRoom;
 
 /** A process that can run further nodes beside its own. Calls may block. */
 public interface StandInHost {
+  /** What it uses, and what is left for further nodes. */
+  default TakeOverRoom.Meter meter() {
+    return TakeOverRoom.Meter.NONE;
+  }
+
   /** Whether that port and the next two are free. */
   boolean hasFreePorts(int firstPort);
 

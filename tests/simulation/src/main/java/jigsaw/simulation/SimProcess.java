@@ -27,6 +27,7 @@ import jigsaw.host.Peers;
 import jigsaw.host.WallClock;
 import jigsaw.host.sim.SimHost;
 import jigsaw.node.roles.Node;
+import jigsaw.regions.mirror.TakeOverRoom;
 import jigsaw.regions.image.DataImage;
 import jigsaw.regions.takeover.StandInHost;
 import jigsaw.wire.Placement;
@@ -49,6 +50,9 @@ final class SimProcess implements StandInHost {
   private final ControlSettings settings;
   private final StoreSettings store;
   private final Map<String, Running> running = new TreeMap<>();
+
+  /** What it says of its machine, if a test sets that. */
+  Optional<TakeOverRoom.Reading> reading = Optional.empty();
 
   /** {@code known} is the placement in the node's folder. */
   SimProcess(
@@ -107,6 +111,11 @@ final class SimProcess implements StandInHost {
 
   Optional<Node> node(String name) {
     return Optional.ofNullable(running.get(name)).filter(_ -> host.alive()).map(Running::node);
+  }
+
+  @Override
+  public TakeOverRoom.Meter meter() {
+    return () -> reading;
   }
 
   @Override

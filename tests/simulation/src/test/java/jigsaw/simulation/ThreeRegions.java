@@ -83,7 +83,7 @@ final class ThreeRegions {
   final World world;
   final Founding founding;
   final List<Trouble> troubles = new ArrayList<>();
-  private final Map<Integer, SimProcess> processes = new TreeMap<>();
+  final Map<Integer, SimProcess> processes = new TreeMap<>();
   private final Map<String, Robot> robots = new TreeMap<>();
   private final Set<Integer> restored = new HashSet<>();
   private int orders;

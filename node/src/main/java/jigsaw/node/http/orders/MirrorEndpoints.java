@@ -67,6 +67,9 @@ public final class MirrorEndpoints {
       if (!status.refusal().isEmpty()) {
         mirror.put("refusal", status.refusal());
       }
+      if (!status.shortage().isEmpty()) {
+        mirror.put("shortage", status.shortage());
+      }
     }
   }
 

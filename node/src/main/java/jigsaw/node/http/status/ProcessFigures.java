@@ -24,7 +24,7 @@ public final class ProcessFigures {
   }
 
   /** The largest resident size so far, or 0 on a system without /proc. */
-  private static long peakMemoryBytes() {
+  public static long peakMemoryBytes() {
     try (Stream<String> lines = Files.lines(Path.of("/proc/self/status"))) {
       return lines
           .filter(line -> line.startsWith("VmHWM:"))

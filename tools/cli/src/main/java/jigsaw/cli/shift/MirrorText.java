@@ -20,11 +20,12 @@ final class MirrorText {
             ? String.format(
                 Locale.ROOT, "%s %.1f s", lagMs > NORMAL_LAG_MS ? "LAG" : "lag", lagMs / 1000.0)
             : "NOT KNOWN TO BE WHOLE";
-    return "%s: partner %s, %s%s"
+    return "%s: partner %s, %s%s%s"
         .formatted(
             region,
             mirror.path("partner").asString(),
             lag,
-            mirror.has("refusal") ? ". " + mirror.path("refusal").asString() : "");
+            mirror.has("refusal") ? ". " + mirror.path("refusal").asString() : "",
+ mirror.has("shortage") ? ". TOO LITTLE ROOM FOR A TAKE-OVER: " + mirror.path("shortage").asString() : "");
   }
 }

@@ -32,7 +32,7 @@ public final class LoadMachine {
   public static Result run(BenchOptions options, Portion asked, Consumer<String> progress)
       throws IOException, InterruptedException {
     Workload workload = options.workload();
-    Portion portion = options.regional() ? asked.inOneRun(workload.agents()) : asked;
+    Portion portion = options.regional() ? asked.inLongRuns(workload.agents()) : asked;
     Scenario scenario = new Scenario(workload);
     Testbed nodes = RemoteNodes.join(Objects.requireNonNull(options.remote()), scenario, progress);
     nodes.up();

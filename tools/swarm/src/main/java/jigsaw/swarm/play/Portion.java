@@ -12,6 +12,8 @@ import java.util.regex.Pattern;
 public record Portion(int index, int count, int run) {
   public static final Portion WHOLE = new Portion(0, 1, 1);
 
+  private static final int LONG_RUNS = 5;
+
   private static final Pattern TEXT = Pattern.compile("(\\d{1,4})/(\\d{1,4})(?:x([1-9]\\d{0,5}))?");
 
   public Portion {
@@ -32,9 +34,13 @@ public record Portion(int index, int count, int run) {
         parts.group(3) == null ? 1 : Integer.parseInt(parts.group(3)));
   }
 
-  /** The same share of a fleet in one run, so that it has agents of few regions. */
-  public Portion inOneRun(int fleet) {
-    return new Portion(index, count, Math.ceilDiv(fleet, count));
+  /**
+   * The same share of a fleet in a few long runs. A machine pays for each region that it plays, so
+   * it should have few. But with only one, it alone would make all of that region's handshakes
+   * after a fault, which real robots make each on its own computer.
+   */
+  public Portion inLongRuns(int fleet) {
+    return new Portion(index, count, Math.ceilDiv(fleet, count * LONG_RUNS));
   }
 
   public boolean holds(int agent) {

@@ -3,10 +3,10 @@ package jigsaw.regions.mirror;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.api.proto.RegionMessages;
 import jigsaw.api.region.RegionMap;
 import jigsaw.control.region.RegionLinks;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.host.Disk;
 import jigsaw.host.Host;
 import jigsaw.host.Loop;
@@ -112,7 +112,8 @@ public final class MirrorKeeper {
     if (from.epoch() == region.epoch() && from.node() < region.nodes().size()) {
       ImageReply.Builder reply =
           receiverOf(region.nodes().get(from.node()).name())
-              .take(RegionMessages.parse(ImageStep.parser(), message)).toBuilder();
+              .take(RegionMessages.parse(ImageStep.parser(), message))
+              .toBuilder();
       if (FormatChange.PARTNERS_HEADROOM.isInUse()) {
         meter.latest().map(TakeOverRoom.Reading::spare).ifPresent(reply::setSpare);
       }

@@ -49,7 +49,11 @@ public record MirrorStatus(String partner, long throughMs, String refusal, Strin
 
   private static String firstSaid(
       Map<Integer, MirrorWord> words, Function<MirrorWord, String> field) {
-    return words.values().stream().map(field).filter(text -> !text.isEmpty()).findFirst().orElse("");
+    return words.values().stream()
+        .map(field)
+        .filter(text -> !text.isEmpty())
+        .findFirst()
+        .orElse("");
   }
 
   private static long throughMs(List<Integer> members, Map<Integer, MirrorWord> words) {

@@ -17,10 +17,10 @@ import jigsaw.host.Host;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
 import jigsaw.regions.image.TrackedHost;
-import jigsaw.regions.mirror.TakeOverRoom;
 import jigsaw.regions.mirror.MirrorKeeper;
 import jigsaw.regions.mirror.MirrorSource;
 import jigsaw.regions.mirror.MirrorStatus;
+import jigsaw.regions.mirror.TakeOverRoom;
 import jigsaw.shard.MissionTier;
 import jigsaw.wire.agent.Mirroring;
 import jigsaw.wire.agent.ToAgent;
@@ -73,7 +73,13 @@ public final class RegionGuard implements Mirroring {
     Loop worker = disks.newWorker("take-overs");
     source =
         new MirrorSource(
-            parts.data, parts.peers, parts.regions.links(), control, parts.first, parts.upToDate, () -> meter.latest());
+            parts.data,
+            parts.peers,
+            parts.regions.links(),
+            control,
+            parts.first,
+            parts.upToDate,
+            () -> meter.latest());
     keeper = new MirrorKeeper(disks, parts.regions.links(), () -> meter.latest());
     nodes =
         NodeCalls.among(

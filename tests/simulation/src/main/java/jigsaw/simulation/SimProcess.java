@@ -27,8 +27,8 @@ import jigsaw.host.Peers;
 import jigsaw.host.WallClock;
 import jigsaw.host.sim.SimHost;
 import jigsaw.node.roles.Node;
-import jigsaw.regions.mirror.TakeOverRoom;
 import jigsaw.regions.image.DataImage;
+import jigsaw.regions.mirror.TakeOverRoom;
 import jigsaw.regions.takeover.StandInHost;
 import jigsaw.wire.Placement;
 

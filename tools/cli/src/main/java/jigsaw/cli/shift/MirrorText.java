@@ -26,6 +26,8 @@ final class MirrorText {
             mirror.path("partner").asString(),
             lag,
             mirror.has("refusal") ? ". " + mirror.path("refusal").asString() : "",
- mirror.has("shortage") ? ". TOO LITTLE ROOM FOR A TAKE-OVER: " + mirror.path("shortage").asString() : "");
+            mirror.has("shortage")
+                ? ". TOO LITTLE ROOM FOR A TAKE-OVER: " + mirror.path("shortage").asString()
+                : "");
   }
 }

@@ -117,8 +117,8 @@ record RunAnalysis(Judgement judgement, IngestRates ingestRates, List<String> pr
   }
 
   /**
-   * The judge excuses all waits while a region is cut off or lost. But promise 6 excuses only those
-   * at borders, and those of the lost region itself.
+   * The judge lets every Violation be late while a region is cut off or lost. But promise 6 allows
+   * that only at borders, and in the lost region itself.
    */
   private static Optional<Timing.Wait> lateWithinARegion(
       Timing timing, long deadlineMs, Mission mission, List<NodeFault> faults) {

@@ -17,7 +17,7 @@ The shard goes back from each last step, and takes the latest earlier second of 
 it tries the latest four events at each step, since the better ones may be in use already.
 
 To the rest of the system a sequence looks like a budget whose lookback is a second longer. Its pieces are actions, which count where their agent is.
-A `collect` also counts for the place that it names.
+A `collect` also counts wherever a collection rule would count it.
 
 A blind's doubt is lifted word by word, as sources vouch for their actions. Until now a rule read one type of action. With two, a blind that said "every
 action" by the built-in names would have kept only its word for `emit`, and a source that vouched for emissions would have lifted the doubt about uploads too.
@@ -32,7 +32,9 @@ action" by the built-in names would have kept only its word for `emit`, and a so
 | count it exactly as a collection rule does | a name then counts from any distance and breaks `limits`, and each region must know the names of all others' places. That bookkeeping is in a dozen classes. An unnamed collect would also count for every small zone in range |
 | **count it for the named place too, if that is within `sensor_range`** | chosen. It is pure geometry, so only the reach and a region's copies grow by that range |
 
-A collect that names a place from beyond its agent's stated range is still no step there.
+That choice was wrong. It left two false Clears: a photograph with no name from just outside, and one that named the yard from beyond its agent's stated range.
+So the first option replaced it. The bookkeeping turned out to hang on one test, `RuleSpec.hasSites`, and both filters now extend `SiteFilter`.
+The price is that a collect which names a site of another rule counts for each of the sequence's places in range, as it would for a second collection rule.
 
 **A robot of 0.7.0 was told of one own type only.** Its markers vouch for every action, and it records doubt only for the types that it knows, so a second type that nothing reported gave a Clear.
 Doubting all markers with no list would have left such a robot Unknown for good, and its source could not even have named the type. So it is told of one budget for each type.

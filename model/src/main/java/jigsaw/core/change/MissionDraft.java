@@ -103,7 +103,7 @@ final class MissionDraft {
   void turn(List<FarSite> stated, long edgeMs) {
     if (homes.isSlice()
         && rules.stream()
-            .filter(rule -> !rule.kinds().isEmpty())
+            .filter(RuleSpec::hasSites)
             .flatMap(rule -> rule.places().stream())
             .anyMatch(site -> site.span().changeNumber() > current.changeNumber())) {
       Stream<FarSite> turns =

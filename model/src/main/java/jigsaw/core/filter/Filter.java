@@ -131,6 +131,9 @@ public abstract class Filter {
 
   /** By how many metres the log keeps the event from counting for the place, 0 if it counts. */
   public double outsideM(int agent, EventView event, int place) {
+    if (takes(event) && Arrays.binarySearch(placeNamedBy(event), place) >= 0) {
+      return 0;
+    }
     if (!takes(event) || !event.hasFix()) {
       return NO_PIECE;
     }

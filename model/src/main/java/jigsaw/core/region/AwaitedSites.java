@@ -41,7 +41,7 @@ final class AwaitedSites {
   }
 
   private static void forEach(Mission mission, BiConsumer<Site, Long> withItsEnd) {
-    for (RuleSpec rule : mission.rules().stream().filter(FarNames::hasSites).toList()) {
+    for (RuleSpec rule : mission.rules().stream().filter(RuleSpec::hasSites).toList()) {
       for (PlaceSpec place : rule.places()) {
         withItsEnd.accept(
             new Site(rule.bare(), place.during(Span.ALWAYS), place.span().fromMs()),

@@ -48,7 +48,7 @@ public final class FarNames {
   public static Mission addedTo(Mission part, Mission slice) {
     String home = slice.homes().own();
     List<FarSite> told = new ArrayList<>();
-    timesOf(slice, home, FarNames::hasSites)
+    timesOf(slice, home, RuleSpec::hasSites)
         .forEach(
             (hash, times) -> {
               if (!times.containsAll(0, Mission.NO_END - 1)) {
@@ -67,7 +67,7 @@ public final class FarNames {
     }
     Set<Long> beginnings =
         part.rules().stream()
-            .filter(FarNames::hasSites)
+            .filter(RuleSpec::hasSites)
             .flatMap(rule -> rule.places().stream())
             .map(site -> site.span().fromMs())
             .collect(Collectors.toSet());
@@ -103,9 +103,9 @@ public final class FarNames {
       // A site that is known by name and not held counts as out of every agent's reach.
       dated.clear();
     }
-    dated.putAll(timesOf(statement.settled(), statement.home(), FarNames::hasSites));
-    Map<Long, RangeSet> held = timesOf(copied, statement.home(), rule -> !hasSites(rule));
-    timesOf(statement.settled(), statement.home(), rule -> !hasSites(rule))
+    dated.putAll(timesOf(statement.settled(), statement.home(), RuleSpec::hasSites));
+    Map<Long, RangeSet> held = timesOf(copied, statement.home(), rule -> !rule.hasSites());
+    timesOf(statement.settled(), statement.home(), rule -> !rule.hasSites())
         .forEach(
             (hash, times) -> {
               if (held.getOrDefault(hash, times).max() < times.max()
@@ -177,9 +177,5 @@ public final class FarNames {
     return IntStream.range(0, times.rangeCount())
         .mapToObj(i -> new FarSite(home, hash, times.first(i), times.last(i) + 1))
         .toList();
-  }
-
-  static boolean hasSites(RuleSpec rule) {
-    return !rule.kinds().isEmpty();
   }
 }

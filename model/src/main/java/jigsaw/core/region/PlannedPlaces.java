@@ -39,7 +39,7 @@ public final class PlannedPlaces {
         Span span = place.span();
         if (span.changeNumber() <= slice.changeNumber()) {
           places.add(place);
-        } else if (!FarNames.hasSites(rule)
+        } else if (!rule.hasSites()
             || Objects.requireNonNull(named.get(MissionItem.ofPlace(rule.name(), place.name())))
                 .containsAll(beforePlansMs, span.fromMs())) {
           places.add(place.during(new Span(slice.changeNumber(), span.fromMs(), span.toMs())));

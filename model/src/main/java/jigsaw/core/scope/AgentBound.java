@@ -46,7 +46,7 @@ public record AgentBound(
   }
 
   public boolean touches(RuleSpec rule, Shape place) {
-    double marginM = marginM(rule.countsFromAfar());
+    double marginM = marginM(rule.hasSites());
     if (rangeLimit != null
         && place.distanceM(rangeLimit.baseLatE7(), rangeLimit.baseLonE7())
             > rangeLimit.rangeM() * OUTWARD_FACTOR + marginM) {

@@ -70,7 +70,7 @@ public record FarSite(String home, long hash, long fromMs, long toMs) {
   /** The sites of the mission that have not ended, whoever owns them. */
   public static Stream<FarSite> allOf(Mission mission) {
     return mission.rules().stream()
-        .filter(rule -> !rule.kinds().isEmpty())
+        .filter(RuleSpec::hasSites)
         .flatMap(
             rule ->
                 rule.places().stream()

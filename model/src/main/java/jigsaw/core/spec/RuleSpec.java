@@ -59,8 +59,11 @@ public record RuleSpec(
         : List.of();
   }
 
-  /** Whether a collect can count for one of its places from as far as its agent's sensor range. */
-  public boolean countsFromAfar() {
+  /**
+   * Whether its places are sites: a collect counts for one by its name, or from within sensor
+   * range.
+   */
+  public boolean hasSites() {
     return !kinds().isEmpty() || steps().stream().anyMatch(Step::isCollect);
   }
 

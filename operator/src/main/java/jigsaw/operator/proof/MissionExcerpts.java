@@ -123,10 +123,10 @@ final class MissionExcerpts {
         timesAsSite(key));
   }
 
-  /** When a collect could name it. None unless its rule is about kinds. */
+  /** When a collect could name it. None unless its rule counts collects. */
   private List<Withheld.Times> timesAsSite(RuleAndPlace key) {
     return places.getOrDefault(key, new NamedPlace(List.of())).versions().stream()
-        .filter(version -> !mission.rules().get(version.rule()).kinds().isEmpty())
+        .filter(version -> mission.rules().get(version.rule()).hasSites())
         .map(version -> version.place().span())
         .filter(span -> span.fromMs() < span.toMs())
         .map(span -> new Withheld.Times(span.fromMs(), span.toMs()))

@@ -9,6 +9,7 @@ import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.LateRecord;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Step;
 import jigsaw.core.text.Unicode;
 import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Limit;
@@ -41,10 +42,14 @@ final class NamedSites {
             claims.runs().stream()
                 .flatMap(run -> mission.rules().get(run.rule()).kinds().stream())
                 .toList());
+    boolean anyKind =
+        claims.runs().stream()
+            .flatMap(run -> mission.rules().get(run.rule()).steps().stream())
+            .anyMatch(Step::isCollect);
     matters =
         (_, event) -> {
           Event collect = LateRecord.unwrapped(event);
-          return kinds.contains(Unicode.composed(collect.label()))
+          return (anyKind || kinds.contains(Unicode.composed(collect.label())))
               && !Unicode.same(collect.site(), own.place());
         };
   }

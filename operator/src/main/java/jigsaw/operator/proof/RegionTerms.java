@@ -145,7 +145,7 @@ public final class RegionTerms {
     Set<String> known = rule.places().stream().map(PlaceSpec::name).collect(Collectors.toSet());
     Stream<PlaceSpec> others =
         home.rules().stream()
-            .filter(theirs -> !rule.kinds().isEmpty() && theirs.name().equals(rule.name()))
+            .filter(theirs -> rule.hasSites() && theirs.name().equals(rule.name()))
             .flatMap(theirs -> theirs.places().stream())
             .filter(site -> !known.contains(site.name()))
             .map(site -> site.during(new Span(0, site.span().fromMs(), site.span().toMs())));

@@ -126,7 +126,7 @@ public final class SequenceType implements RuleType {
 
   @Override
   public Filter filter(Mission mission, int rule, Places places) {
-    return new StepFilter(mission, mission.rules().get(rule), places);
+    return new StepFilter(mission, rule, places);
   }
 
   @Override
@@ -136,7 +136,7 @@ public final class SequenceType implements RuleType {
 
   @Override
   public Summary summary(Rule rule) {
-    return new StepSummary(rule, new StepFilter(rule.mission(), rule.spec(), rule.places()));
+    return new StepSummary(rule, new StepFilter(rule.mission(), rule.index(), rule.places()));
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import jigsaw.core.filter.ActionFilter;
 import jigsaw.core.filter.Filter;
+import jigsaw.core.filter.SiteFilter;
 import jigsaw.core.geo.Places;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.EventType;
@@ -19,18 +20,21 @@ import jigsaw.core.spec.Step;
 import jigsaw.core.spec.Tolerance;
 
 /**
- * An event that can take any of the steps is a piece, for the places that hold it. A collect is one
- * for the place that it names too, if that is within its agent's sensor range. A set of steps has a
- * bit for each, the first step's lowest.
+ * An event that can take any of the steps is a piece, for the places that hold it. A collect is
+ * also one wherever a collection rule would count it. A set of steps has a bit for each, the first
+ * step's lowest.
  */
-final class StepFilter extends Filter {
+final class StepFilter extends SiteFilter {
   private final List<Step> steps;
   private final List<ActionFilter> actions;
   private final boolean everyAgent;
+  private final boolean collects;
   private final Set<String> fields;
 
-  StepFilter(Mission mission, RuleSpec rule, Places places) {
-    super(mission, places);
+  StepFilter(Mission mission, int index, Places places) {
+    super(mission, index, places);
+    RuleSpec rule = mission.rules().get(index);
+    collects = rule.hasSites();
     steps = rule.steps();
     everyAgent = rule.scope() == RuleSpec.Scope.FLEET;
     actions =
@@ -136,22 +140,38 @@ final class StepFilter extends Filter {
 
   @Override
   public double rangeM(AgentSpec agent) {
-    boolean collects =
+    boolean able =
         !agent.kinds().isEmpty()
             && stepsWith(step -> steps.get(step).isCollect() && steps.get(step).isOpenTo(agent))
                 != 0;
-    return collects ? agent.sensorRangeM() : 0;
+    return able ? agent.sensorRangeM() : 0;
   }
 
   /** A collect by an agent that carries no kind breaks a limit, and counts like any other. */
   @Override
   public double rangeM(AgentSpec agent, EventView event, int place) {
-    return names(event, place) ? agent.sensorRangeM() : 0;
+    if (Arrays.binarySearch(placeNamedBy(event), place) >= 0) {
+      return Double.MAX_VALUE;
+    }
+    return event.type() == EventType.COLLECT && countsInRange(event, place)
+        ? agent.sensorRangeM()
+        : 0;
   }
 
-  private boolean names(EventView event, int place) {
-    return event.type() == EventType.COLLECT
-        && Arrays.binarySearch(places.named(event.site()), place) >= 0;
+  @Override
+  public int[] placeNamedBy(EventView event) {
+    return collects ? super.placeNamedBy(event) : Places.NONE;
+  }
+
+  @Override
+  public boolean namesUnknownPlace(EventView event) {
+    return event.type() == EventType.COLLECT && super.namesUnknownPlace(event);
+  }
+
+  /** Whatever it names, its agent may have been inside another place. */
+  @Override
+  public boolean needsFix(EventView event) {
+    return takes(event);
   }
 
   @Override
@@ -173,12 +193,10 @@ final class StepFilter extends Filter {
   /** The places, ascending, for which the event counts if its fix may be off by so much. */
   private int[] placesAt(int agent, EventView event, double errorM) {
     int[] around = errorM == 0 ? places.holding(event) : places.near(event, errorM);
-    if (event.type() != EventType.COLLECT || places.named(event.site()).length == 0) {
+    if (event.type() != EventType.COLLECT) {
       return around;
     }
-    double rangeM = mission.rosterHistory(agent).at(event.timeMs()).sensorRangeM() + errorM;
-    int[] named = Places.only(places.near(event, rangeM), place -> names(event, place));
-    return IntStream.concat(Arrays.stream(around), Arrays.stream(named))
+    return IntStream.concat(Arrays.stream(around), Arrays.stream(sitesOf(agent, event, errorM)))
         .distinct()
         .sorted()
         .toArray();

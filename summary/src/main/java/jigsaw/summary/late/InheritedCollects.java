@@ -11,7 +11,8 @@ import jigsaw.core.spec.ServicePeriod;
 
 /**
  * Collects that a robot has kept from between two of its logs, and has handed to the later one. The
- * earlier may have them too, so they count only where a repeat changes nothing: as sightings.
+ * earlier may have them too, so they count only where a repeat changes nothing: as sightings or
+ * steps.
  */
 final class InheritedCollects {
   private InheritedCollects() {}
@@ -23,7 +24,7 @@ final class InheritedCollects {
       return List.of();
     }
     return rulebook.rules().stream()
-        .filter(rule -> !rule.spec().kinds().isEmpty() && !rule.filter().namesAwaitedPlace(early))
+        .filter(rule -> rule.spec().hasSites() && !rule.filter().namesAwaitedPlace(early))
         .toList();
   }
 

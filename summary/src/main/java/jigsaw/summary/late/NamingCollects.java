@@ -43,7 +43,7 @@ public record NamingCollects(
 
   private void fold(Event collect) {
     for (Rule rule : rulebook.rules()) {
-      if (!rule.spec().kinds().isEmpty()) {
+      if (rule.spec().hasSites()) {
         reducers.get(rule.index()).foldPast(agent, List.of(collect), _ -> true);
       }
     }

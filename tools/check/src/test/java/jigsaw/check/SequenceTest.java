@@ -81,12 +81,16 @@ class SequenceTest {
   @ParameterizedTest
   @CsvSource({
     "0.0025, yard, violation",
-    "0.00292, yard, unknown",
-    "0.0032, yard, clear",
-    "0.0025, shed, clear",
+    "0.00292, yard, violation",
+    "0.0032, yard, violation",
+    "0.0025, '', violation",
+    "0.00292, '', unknown",
+    "0.0032, '', clear",
+    "0.0025, shed, violation",
+    "0.0032, shed, clear",
     "0.0015, shed, violation"
   })
-  void aCollectCountsForThePlaceThatItNames(String lat, String site, String answer)
+  void aCollectCountsWhereACollectionRuleWouldCountIt(String lat, String site, String answer)
       throws IOException {
     play(
         LEAK,

@@ -4,6 +4,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
@@ -174,12 +176,19 @@ final class Leeways {
   /** Its span is the times at which it may have happened. */
   private void addStep(Event event, Sequences sequence) {
     int steps = sequence.mayBeTaken(agent, event);
-    if (steps == 0 || !event.hasFix()) {
+    if (steps == 0) {
       return;
     }
+    Set<Integer> places = new TreeSet<>();
+    if (event.hasFix()) {
+      places.addAll(
+          placesWithin(1.001 * spec.sensorRangeM() + tolerance.fixM() + OUTWARD_M, event));
+    }
+    if (rule.isCollectStep(event)) {
+      places.addAll(rule.sitesOf(event, 0));
+    }
     int key = Sequences.keyOf(agent, event.seq());
-    for (int place :
-        placesWithin(1.001 * spec.sensorRangeM() + tolerance.fixM() + OUTWARD_M, event)) {
+    for (int place : places) {
       double rangeM = rule.stepRangeM(spec, event, place);
       double outerM = 1.001 * rangeM + tolerance.fixM() + OUTWARD_M;
       double innerM = rangeM + tolerance.fixM() - INWARD_M;
@@ -398,7 +407,8 @@ final class Leeways {
   }
 
   private boolean isWithin(double metres, int place, Event event) {
-    return rule.shape(place).within(metres, event.latE7(), event.lonE7());
+    return Double.isInfinite(metres)
+        || rule.shape(place).within(metres, event.latE7(), event.lonE7());
   }
 
   private static double metres(Event from, double latE7, double lonE7) {

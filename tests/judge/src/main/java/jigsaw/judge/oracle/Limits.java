@@ -210,7 +210,7 @@ public final class Limits {
       add(Limit.KIND, event, true);
     }
     for (OracleRule rule : rules) {
-      int site = rule.type() == OracleRule.Type.COLLECTION ? rule.placeNamed(event.site()) : -1;
+      int site = rule.hasSites() ? rule.placeNamed(event.site()) : -1;
       if (site >= 0 && lastFix != null) {
         double allowedM = event.hasFix() ? agent.sensorRangeM() : reachM(lastFix, event);
         double metres = rule.shape(site).metresFrom(lastFix.latE7(), lastFix.lonE7());

@@ -112,14 +112,23 @@ public final class OracleRule {
         : 0;
   }
 
-  /** The place of a sequence rule that the event names, if it is a collect; otherwise -1. */
-  int placeNamedByStep(Event event) {
-    return sequence != null && event.type() == EventType.COLLECT ? placeNamed(event.site()) : -1;
+  /** Whether a collect can name its places. */
+  boolean hasSites() {
+    return type == Type.COLLECTION
+        || spec.steps().stream().anyMatch(step -> step.type().equals("collect"));
+  }
+
+  boolean isCollectStep(Event event) {
+    return sequence != null && event.type() == EventType.COLLECT && hasSites();
   }
 
   /** From how far that event can take a step at the place. It is 0 for any other type of rule. */
   double stepRangeM(AgentSpec agent, Event event, int place) {
-    return placeNamedByStep(event) == place ? agent.sensorRangeM() : 0;
+    if (!isCollectStep(event)) {
+      return 0;
+    }
+    int named = placeNamed(event.site());
+    return named < 0 ? agent.sensorRangeM() : named == place ? Double.POSITIVE_INFINITY : 0;
   }
 
   public OracleShape shape(int place) {

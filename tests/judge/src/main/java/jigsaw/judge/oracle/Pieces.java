@@ -199,9 +199,9 @@ public final class Pieces {
       if (event.hasFix()) {
         box.expandToInclude(event.lonE7(), event.latE7());
       }
-      int named = rule.placeNamedByStep(event);
-      if (named >= 0) {
-        box.expandToInclude(rule.shape(named).box());
+      if (rule.isCollectStep(event)) {
+        rule.sitesOf(event, mission.agents().get(agent).sensorRangeM())
+            .forEach(site -> box.expandToInclude(rule.shape(site).box()));
       }
     }
     for (int place : rule.placesTouching(box)) {
@@ -220,9 +220,10 @@ public final class Pieces {
 
   private boolean inside(int agent, int place, Event event) {
     double rangeM = rule.stepRangeM(mission.agents().get(agent), event, place);
-    return event.hasFix()
-        && (rule.shape(place).holds(event.latE7(), event.lonE7())
-            || (rangeM > 0 && rule.shape(place).within(rangeM, event.latE7(), event.lonE7())));
+    return Double.isInfinite(rangeM)
+        || (event.hasFix()
+            && (rule.shape(place).holds(event.latE7(), event.lonE7())
+                || (rangeM > 0 && rule.shape(place).within(rangeM, event.latE7(), event.lonE7()))));
   }
 
   private void addBounded(int place, Visit visit, List<Bounded> visits) {

@@ -212,16 +212,21 @@ public final class RandomLog {
     String named =
         (inRange && random.nextBoolean()) || cheats()
             ? site.name()
-            : random.nextBoolean() ? "" : anotherName();
+            : random.nextBoolean() ? "" : anotherName(lat, lon);
     return Event.collect(nowMs, at.latE7(), at.lonE7(), kind, named);
   }
 
   /** No site has it, but a place of a sequence rule may. */
-  private String anotherName() {
+  private String anotherName(int lat, int lon) {
     List<String> names =
         mission.rules().stream()
             .filter(rule -> !rule.steps().isEmpty())
-            .flatMap(rule -> rule.places().stream().map(PlaceSpec::name))
+            .flatMap(rule -> rule.places().stream())
+            .filter(
+                place ->
+                    new OracleShape(place.shape()).within(spec.sensorRangeM() - 1, lat, lon)
+                        || cheats())
+            .map(PlaceSpec::name)
             .filter(
                 name ->
                     mission.rules().getFirst().places().stream()

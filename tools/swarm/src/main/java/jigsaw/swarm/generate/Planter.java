@@ -84,8 +84,9 @@ final class Planter {
           .forEach(wish -> plant(wish, SeparationTasks::draft));
     }
     if (workload.preset() == Preset.SEQUENCE) {
+      SequenceTasks tasks = new SequenceTasks(fleet);
       spread(FURTHER, attackCount(COLLECTION), fromMs, toMs, Planted.Cover.OPEN)
-          .forEach(wish -> plant(wish, SequenceTasks::draft));
+          .forEach(wish -> plant(wish, tasks::draft));
     }
     wishes.sort(Comparator.comparingLong(Wish::atMs));
     wishes.forEach(this::plant);

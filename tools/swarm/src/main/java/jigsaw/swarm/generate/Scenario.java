@@ -69,7 +69,7 @@ public final class Scenario {
         switch (workload.preset()) {
           case RULES -> new RuleForms(plain, members, all).add();
           case SEPARATION -> SeparationTasks.addRules(plain, fleet);
-          case SEQUENCE -> SequenceTasks.addRule(plain, fleet);
+          case SEQUENCE -> new SequenceTasks(fleet).addRule(plain);
           default -> plain;
         };
     planted = all.stream().sorted(Comparator.comparingLong(Planted::atMs)).toList();

@@ -1,6 +1,7 @@
 package jigsaw.swarm.generate;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -23,24 +24,34 @@ import org.jspecify.annotations.Nullable;
  * and in {@code too-slow} the first comes 2 s too early.
  */
 final class SequenceTasks {
-  /** Every second site has the rule. */
-  private static final int SITES_FOR_EACH = 2;
-
   private static final int STEPS = 3;
   private static final long WITHIN_MS = 8000;
   private static final double SIDE_M = 20;
 
-  /** No work for another site is done this near to a task's. */
-  private static final double ALONE_M = 120;
+  /**
+   * All sites of every second area have the rule, since a collect that named a site without it
+   * would count for each place in its range.
+   */
+  private final Map<Site, Integer> placeOf = new HashMap<>();
 
-  private SequenceTasks() {}
+  private final List<PlaceSpec> places = new ArrayList<>();
 
-  static @Nullable TaskDraft draft(WorkArea area, TaskDraft.Order order, SplittableRandom random) {
+  SequenceTasks(Fleet fleet) {
+    for (int i = 0; i < fleet.areas.size(); i += 2) {
+      WorkArea area = fleet.areas.get(i);
+      for (Site site : area.sites) {
+        double westM = site.stop.x() - SIDE_M / 2;
+        double southM = site.stop.y() - Site.SETBACK_M - SIDE_M / 2;
+        placeOf.put(site, places.size());
+        places.add(new PlaceSpec(site.name, MissionMaker.square(area, westM, southM, SIDE_M), 0));
+      }
+    }
+  }
+
+  @Nullable TaskDraft draft(WorkArea area, TaskDraft.Order order, SplittableRandom random) {
     Site site = area.sites.get(random.nextInt(CollectionTasks.ROUTINE_SITES, area.sites.size()));
-    boolean alone =
-        area.sites.stream()
-            .allMatch(other -> other.index == site.index || other.stop.wayM(site.stop) > ALONE_M);
-    if (site.taken || site.index % SITES_FOR_EACH != 0 || !alone) {
+    Integer place = placeOf.get(site);
+    if (site.taken || place == null) {
       return null;
     }
     boolean slow = !order.attack() && random.nextBoolean();
@@ -62,30 +73,17 @@ final class SequenceTasks {
       roles.add(member -> member.kinds.contains(kind) ? assignment : null);
     }
     String variant = slow ? "too-slow" : swapped ? "out-of-order" : "in-order";
-    return new TaskDraft(site.index / SITES_FOR_EACH, variant, roles, () -> site.taken = true);
+    return new TaskDraft(place, variant, roles, () -> site.taken = true);
   }
 
-  static Mission addRule(Mission mission, Fleet fleet) {
-    List<PlaceSpec> stops = new ArrayList<>();
-    for (WorkArea area : fleet.areas) {
-      for (Site site : area.sites) {
-        if (site.index % SITES_FOR_EACH == 0) {
-          stops.add(
-              new PlaceSpec(
-                  "stop-" + (site.index + 1),
-                  MissionMaker.square(
-                      area, site.stop.x() - SIDE_M / 2, site.stop.y() - SIDE_M / 2, SIDE_M),
-                  0));
-        }
-      }
-    }
+  Mission addRule(Mission mission) {
     List<Step> steps =
         Site.KINDS.stream()
             .limit(STEPS)
             .map(kind -> new Step("collect", List.of(), Map.of(Step.KIND, kind)))
             .toList();
     RuleSpec rule =
-        new RuleSpec("in-turn", "sequence", RuleSpec.Scope.REACH, stops, WITHIN_MS, List.of())
+        new RuleSpec("in-turn", "sequence", RuleSpec.Scope.REACH, places, WITHIN_MS, List.of())
             .with(Settings.STEPS, new SettingValue.Steps(steps));
     return mission.withRules(Stream.concat(mission.rules().stream(), Stream.of(rule)).toList());
   }

@@ -14,7 +14,6 @@ import jigsaw.api.configuration.Configuration;
 import jigsaw.control.placement.LaterState;
 import jigsaw.control.placement.Restores;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.wire.Histories;
 import jigsaw.wire.HistoryStamp;
 
@@ -84,7 +83,7 @@ public final class HistoryStamps implements Histories {
   public HistoryStamp progressToken() {
     List<Map.Entry<Integer, Long>> times = List.copyOf(shards.progressTokensMs().entrySet());
     long latestMs = times.stream().mapToLong(Map.Entry::getValue).max().orElse(0);
-    if (latestMs > 0 && FormatChange.LOST_HISTORY.isInUse()) {
+    if (latestMs > 0) {
       Map.Entry<Integer, Long> turn = times.get((int) (latestMs / 1000 % times.size()));
       if (turn.getValue() != progressToken.givenMs()) {
         Issued now = issued;

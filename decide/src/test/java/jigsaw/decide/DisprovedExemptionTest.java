@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.function.Consumer;
-import jigsaw.core.bytes.Release;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.change.StatedMission;
 import jigsaw.core.log.Event;
@@ -257,8 +256,6 @@ class DisprovedExemptionTest {
             rule ->
                 rule.withEachPlace(
                     one -> one.withLimit(layered == CELLS ? 0 : 100).withTerms(layer)));
-    Release release = new Release("test", 3);
-    release.use(3);
-    release.run(() -> steps.accept(new ScriptedShard(mission)));
+    steps.accept(new ScriptedShard(mission));
   }
 }

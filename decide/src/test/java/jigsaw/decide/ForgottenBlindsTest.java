@@ -7,9 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
-import jigsaw.core.bytes.Release;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.RecoveredSpan;
@@ -43,11 +41,7 @@ class ForgottenBlindsTest {
   }
 
   private static boolean isClearAfterOthers(int others) {
-    AtomicBoolean isClear = new AtomicBoolean();
-    Release release = new Release("test", 3);
-    release.use(3);
-    release.run(() -> isClear.set(play(others).verdict(0, 0, 90).isAllClear()));
-    return isClear.get();
+    return play(others).verdict(0, 0, 90).isAllClear();
   }
 
   private static ScriptedShard play(int others) {

@@ -75,7 +75,6 @@ class SessionTest {
   @Test
   void aMarkerMayListActionsOnlyOnceTheClusterIsFinalized() {
     Release release = new Release("test", FormatChange.REPORTED_ACTIONS.format());
-    release.use(FormatChange.REPEATED_OFFS.format());
     release.run(
         () -> {
           world.runFor(TestCluster.WINDOW_MS);

@@ -13,7 +13,6 @@ import jigsaw.api.configuration.Configuration;
 import jigsaw.api.configuration.FirstPlacement;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.bytes.Release;
 import jigsaw.core.bytes.Sha256;
 import jigsaw.core.spec.MissionCodec;
@@ -70,9 +69,7 @@ public final class OriginCheck {
   }
 
   private void tell(int node, boolean asks) {
-    if (FormatChange.FIRST_DIGESTS.isInUse()) {
-      peers.send(node, topic, new ByteWriter().bool(asks).int64(own).toBytes());
-    }
+    peers.send(node, topic, new ByteWriter().bool(asks).int64(own).toBytes());
   }
 
   private void hear(int node, ByteReader in, Consumer<String> outvoted) {

@@ -12,7 +12,6 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
 import jigsaw.host.WallClock;
@@ -121,7 +120,7 @@ final class ClusterClock {
       ByteWriter answer = new ByteWriter().bool(true).int64(asker).signed(askedMs);
       long machineMs = clock.machineMs();
       answer.signed(machineMs);
-      if (clock.isAgreed() && FormatChange.AGREED_TIME.isInUse()) {
+      if (clock.isAgreed()) {
         answer.signed(clock.nowMs() - machineMs);
       }
       peers.send(node, TOPIC, answer.toBytes());

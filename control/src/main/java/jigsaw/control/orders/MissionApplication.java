@@ -31,7 +31,6 @@ import jigsaw.core.log.Event;
 import jigsaw.core.rule.RuleTypes;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
-import jigsaw.core.spec.Permit;
 import jigsaw.core.spec.PermitHolders;
 import jigsaw.core.spec.Roster;
 import jigsaw.core.spec.RuleSpec;
@@ -110,7 +109,7 @@ public record MissionApplication(
     requireLeaveToRetire(mission, amendment.mission());
     Growth.refuseRenaming(current, amendment.mission());
     ResumedBases.refuseMoves(mission, amendment.mission(), edgeMs);
-    requireSoundPermits(mission, amendment.mission(), edgeMs);
+    PermitHolders.refuseNewTwoMeanings(mission, amendment.mission(), edgeMs);
     requireKnownTypes(amendment.mission());
     requireGatewaysInUse(amendment.mission());
     long earliestMs = Backdating.earliestMs(current, nowMs);
@@ -292,20 +291,6 @@ public record MissionApplication(
         && after.agents().stream().anyMatch(AgentSpec::hasGateway)) {
       throw new RefusedChangeException(
           "a roster can name a gateway only after 'jigsaw cluster finalize'");
-    }
-  }
-
-  private static void requireSoundPermits(Mission before, Mission after, long fromMs) {
-    PermitHolders.refuseNewTwoMeanings(before, after, fromMs);
-    if (FormatChange.PERMIT_NAMES.isInUse()) {
-      return;
-    }
-    Set<String> earlier = PermitHolders.namesFrom(before, fromMs);
-    for (String name : PermitHolders.namesFrom(after, fromMs)) {
-      if (!Permit.isPlain(name) && !earlier.contains(name)) {
-        throw new RefusedChangeException(
-            "a permit can name '" + name + "' only after 'jigsaw cluster finalize'");
-      }
     }
   }
 

@@ -5,11 +5,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import jigsaw.api.configuration.Configuration;
-import jigsaw.api.configuration.RefusedChangeException;
 import jigsaw.control.admin.Administration;
 import jigsaw.control.admin.NothingToChangeException;
 import jigsaw.control.admin.Outcome;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.change.StatedMission;
 import jigsaw.core.spec.Mission;
 
@@ -21,10 +19,6 @@ import jigsaw.core.spec.Mission;
 public record PermitEnd(String name, long fromMs) implements Administration.Change {
   @Override
   public Outcome applyTo(Configuration current, long nowMs) {
-    if (!FormatChange.NAMED_PERMIT_ENDS.isInUse()) {
-      throw new RefusedChangeException(
-          "an order can name the permit that it ends only after 'jigsaw cluster finalize'");
-    }
     return MissionChanges.refusing(this::carryOut).applyTo(current, nowMs);
   }
 

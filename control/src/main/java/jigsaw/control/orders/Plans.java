@@ -17,7 +17,6 @@ import jigsaw.api.configuration.RefusedChangeException;
 import jigsaw.control.admin.Administration;
 import jigsaw.control.admin.Outcome;
 import jigsaw.control.placement.Restores;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.change.MissionEdit;
 import jigsaw.core.change.MissionItem;
@@ -175,10 +174,7 @@ public final class Plans {
             IntStream.range(mission.agents().size(), next.mission().agents().size())
                 .boxed()
                 .toList(),
-            FormatChange.PLAN_BASES.isInUse()
-                ? Optional.of(
-                    PlannedEdit.baseOf(later, takeInThrough(next, edgeMs).next().mission()))
-                : Optional.empty(),
+            Optional.of(PlannedEdit.baseOf(later, takeInThrough(next, edgeMs).next().mission())),
             keptPermits);
     String heading = "plan %d, from %s".formatted(plan.id(), Instant.ofEpochMilli(plan.fromMs()));
     return keepingPlansSound(

@@ -16,7 +16,7 @@ import jigsaw.api.configuration.RefusedChangeException;
 import jigsaw.api.proto.RegionMessages;
 import jigsaw.control.admin.Administration;
 import jigsaw.control.admin.Outcome;
-import jigsaw.core.bytes.FormatChange;
+import jigsaw.core.bytes.Release;
 import jigsaw.core.region.Heirs;
 import jigsaw.core.region.MissionFork;
 import jigsaw.core.region.RosterRegion;
@@ -198,7 +198,8 @@ public record Growth(String region, String rest, List<Integer> nodes, long halt,
   }
 
   MissionFork fork(Configuration current) {
-    boolean byHeirs = FormatSetting.of(current) >= FormatChange.HEIRS_IN_SPLITS.format();
+    // Both sides go by the stored format, since one may have split under an earlier release.
+    boolean byHeirs = FormatSetting.of(current) >= Release.OLDEST_WRITTEN_FORMAT;
     return new MissionFork(
         current.mission(), current.regionMap().territory(), region, rest, byHeirs);
   }

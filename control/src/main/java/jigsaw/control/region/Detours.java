@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import jigsaw.api.proto.RegionMessages;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.host.Loop;
 import jigsaw.schema.atlas.Detour;
 
@@ -43,9 +42,6 @@ public final class Detours {
 
   /** The nodes to try. They take turns, since more of them may have lost their links. */
   public List<Integer> carriers() {
-    if (!FormatChange.DETOURS.isInUse()) {
-      return List.of();
-    }
     List<Integer> others = new ArrayList<>(links.nodesOf(links.own()));
     others.remove(Integer.valueOf(links.self()));
     Collections.rotate(others, (int) (loop.monotonicNanos() / TURN_NANOS * CARRIERS));

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -20,8 +21,6 @@ import jigsaw.control.orders.PermitEnd;
 import jigsaw.control.orders.Plans;
 import jigsaw.control.placement.PlacementPlanner;
 import jigsaw.core.bytes.ByteReader;
-import jigsaw.core.bytes.FormatChange;
-import jigsaw.core.bytes.Release;
 import jigsaw.core.change.FilesBasis;
 import jigsaw.core.change.MissionItems;
 import jigsaw.core.change.StatedMission;
@@ -80,43 +79,35 @@ class PlanAndOrderTest {
 
   @Test
   void plansAndOrdersTogetherMakeAllTheirEdits() {
-    finalized(
-        () -> {
-          for (int seed = 0; seed < 200; seed++) {
-            Random random = new Random(seed);
-            List<Set<Edit>> parts = List.of(edits(), edits(), edits(), edits());
-            for (Edit edit : Edit.values()) {
-              parts.get(random.nextInt(parts.size())).add(edit);
-            }
-            known = founded();
+    for (int seed = 0; seed < 200; seed++) {
+      Random random = new Random(seed);
+      List<Set<Edit>> parts = List.of(edits(), edits(), edits(), edits());
+      for (Edit edit : Edit.values()) {
+        parts.get(random.nextInt(parts.size())).add(edit);
+      }
+      known = founded();
 
-            apply(parts.get(0), PLANNED_MS);
-            apply(parts.get(1), PLANNED_MS - DAY_MS);
-            apply(parts.get(2), MissionChanges.SOON);
+      apply(parts.get(0), PLANNED_MS);
+      apply(parts.get(1), PLANNED_MS - DAY_MS);
+      apply(parts.get(2), MissionChanges.SOON);
 
-            Set<Edit> all = edits();
-            parts.subList(0, 3).forEach(all::addAll);
-            assertThat(fromThen(Plans.eventual(known)).differingFrom(fromThen(filesWith(all))))
-                .as("seed %d: %s", seed, parts)
-                .isEmpty();
-          }
-        });
+      Set<Edit> all = edits();
+      parts.subList(0, 3).forEach(all::addAll);
+      assertThat(fromThen(Plans.eventual(known)).differingFrom(fromThen(filesWith(all))))
+          .as("seed %d: %s", seed, parts)
+          .isEmpty();
+    }
   }
 
   @Test
   void aPlannedNewNameKeepsWhatWasOrderedUnderTheOld() {
-    finalized(
-        () -> {
-          apply(_ -> renamed(first), PLANNED_MS);
-          Set<Edit> meanwhile =
-              edits(Edit.PERMIT_ENDED, Edit.PERMIT_ADDED, Edit.OWN_LIMIT, Edit.OUTLINE);
-          apply(meanwhile, MissionChanges.SOON);
+    apply(_ -> renamed(first), PLANNED_MS);
+    Set<Edit> meanwhile = edits(Edit.PERMIT_ENDED, Edit.PERMIT_ADDED, Edit.OWN_LIMIT, Edit.OUTLINE);
+    apply(meanwhile, MissionChanges.SOON);
 
-          assertThat(
-                  fromThen(Plans.eventual(known))
-                      .differingFrom(fromThen(renamed(filesWith(meanwhile)))))
-              .isEmpty();
-        });
+    assertThat(
+            fromThen(Plans.eventual(known)).differingFrom(fromThen(renamed(filesWith(meanwhile)))))
+        .isEmpty();
   }
 
   @Test
@@ -132,36 +123,27 @@ class PlanAndOrderTest {
             List.of(renamed(first), newRule),
             filesWith(edits(Edit.PLACE_ADDED)),
             List.of(newRule));
-    finalized(
-        () ->
-            ordersByPlan.forEach(
-                (plan, orders) -> {
-                  known = founded();
-                  apply(_ -> plan, PLANNED_MS);
-                  for (Mission order : orders) {
-                    assertThatThrownBy(() -> apply(_ -> order, MissionChanges.SOON))
-                        .hasMessageContainingAll("plan 2", "mission cancel");
-                  }
-                  apply(edits(Edit.SPEED), MissionChanges.SOON);
-                }));
+    ordersByPlan.forEach(
+        (plan, orders) -> {
+          known = founded();
+          apply(_ -> plan, PLANNED_MS);
+          for (Mission order : orders) {
+            assertThatThrownBy(() -> apply(_ -> order, MissionChanges.SOON))
+                .hasMessageContainingAll("plan 2", "mission cancel");
+          }
+          apply(edits(Edit.SPEED), MissionChanges.SOON);
+        });
   }
 
   @Test
   void aHolderWithTimesOfItsOwnGetsNoneOfAnothers() {
     Permit extended = new Permit("job", List.of("a0", "a1"), 0, 9 * DAY_MS);
     Permit own = new Permit("job", List.of("a2"), 0, 6 * DAY_MS);
-    finalized(
-        () -> {
-          apply(_ -> permitting(extended), PLANNED_MS);
-          apply(
-              _ -> permitting(extended.cutTo(0, 8 * DAY_MS).orElseThrow(), own),
-              MissionChanges.SOON);
+    apply(_ -> permitting(extended), PLANNED_MS);
+    apply(_ -> permitting(extended.cutTo(0, 8 * DAY_MS).orElseThrow(), own), MissionChanges.SOON);
 
-          assertThat(
-                  fromThen(Plans.eventual(known))
-                      .differingFrom(fromThen(permitting(extended, own))))
-              .isEmpty();
-        });
+    assertThat(fromThen(Plans.eventual(known)).differingFrom(fromThen(permitting(extended, own))))
+        .isEmpty();
   }
 
   @Test
@@ -172,17 +154,14 @@ class PlanAndOrderTest {
     UnaryOperator<PlaceSpec> further =
         place -> place.name().equals("yard") ? place : place.withPermits(List.of(job));
     Mission planned = wider.withRules(List.of(wider.rules().getFirst().withEachPlace(further)));
-    finalized(
-        () -> {
-          apply(_ -> planned, PLANNED_MS);
-          apply(_ -> permitting(job), MissionChanges.SOON);
-          assertThat(Plans.eventual(known).rules().getFirst().places().getLast().terms().permits())
-              .isNotEmpty();
+    apply(_ -> planned, PLANNED_MS);
+    apply(_ -> permitting(job), MissionChanges.SOON);
+    assertThat(Plans.eventual(known).rules().getFirst().places().getLast().terms().permits())
+        .isNotEmpty();
 
-          apply(_ -> ended, MissionChanges.SOON);
-          Mission expected = filesWith(edits(Edit.PERMIT_ENDED, Edit.PLACE_ADDED));
-          assertThat(fromThen(Plans.eventual(known)).differingFrom(fromThen(expected))).isEmpty();
-        });
+    apply(_ -> ended, MissionChanges.SOON);
+    Mission expected = filesWith(edits(Edit.PERMIT_ENDED, Edit.PLACE_ADDED));
+    assertThat(fromThen(Plans.eventual(known)).differingFrom(fromThen(expected))).isEmpty();
   }
 
   @ParameterizedTest
@@ -202,34 +181,28 @@ class PlanAndOrderTest {
                                 place.name().equals("pier")
                                     ? place.withPermits(List.of(job))
                                     : place)));
-    finalized(
-        () -> {
-          if (!endIsKnown) {
-            apply(_ -> further.apply(first), PLANNED_MS);
-          }
-          apply(_ -> ended, PLANNED_MS - DAY_MS);
-          if (endIsKnown) {
-            apply(_ -> further.apply(ended), PLANNED_MS);
-          }
+    if (!endIsKnown) {
+      apply(_ -> further.apply(first), PLANNED_MS);
+    }
+    apply(_ -> ended, PLANNED_MS - DAY_MS);
+    if (endIsKnown) {
+      apply(_ -> further.apply(ended), PLANNED_MS);
+    }
 
-          MissionItems expected = fromThen(endIsKnown ? further.apply(ended) : ended);
-          assertThat(fromThen(Plans.eventual(known)).differingFrom(expected)).isEmpty();
-          assertThat(fromThen(Plans.stages(known).lastEntry().getValue()).differingFrom(expected))
-              .isEmpty();
-        });
+    MissionItems expected = fromThen(endIsKnown ? further.apply(ended) : ended);
+    assertThat(fromThen(Plans.eventual(known)).differingFrom(expected)).isEmpty();
+    assertThat(fromThen(Plans.stages(known).lastEntry().getValue()).differingFrom(expected))
+        .isEmpty();
   }
 
   @Test
   void aPlanLeavesAPermitThatWasEndedAndGivenAgain() {
-    finalized(
-        () -> {
-          apply(edits(Edit.OUTLINE), PLANNED_MS);
-          apply(edits(Edit.PERMIT_ENDED), MissionChanges.SOON);
-          apply(_ -> first, MissionChanges.SOON);
+    apply(edits(Edit.OUTLINE), PLANNED_MS);
+    apply(edits(Edit.PERMIT_ENDED), MissionChanges.SOON);
+    apply(_ -> first, MissionChanges.SOON);
 
-          Mission expected = filesWith(edits(Edit.OUTLINE));
-          assertThat(fromThen(Plans.eventual(known)).differingFrom(fromThen(expected))).isEmpty();
-        });
+    Mission expected = filesWith(edits(Edit.OUTLINE));
+    assertThat(fromThen(Plans.eventual(known)).differingFrom(fromThen(expected))).isEmpty();
   }
 
   @ParameterizedTest
@@ -237,69 +210,52 @@ class PlanAndOrderTest {
   void anEndByNameLeavesThePermitNowhereWheneverItIsDated(long endMs) {
     for (boolean isInForce : List.of(true, false)) {
       known = founded();
-      finalized(
-          () -> {
-            Mission files = isInForce ? first : filesWith(edits(Edit.PERMIT_ENDED));
-            if (!isInForce) {
-              apply(_ -> files, MissionChanges.SOON);
-            }
-            apply(_ -> withJobAtPier(files), PLANNED_MS);
+      Mission files = isInForce ? first : filesWith(edits(Edit.PERMIT_ENDED));
+      if (!isInForce) {
+        apply(_ -> files, MissionChanges.SOON);
+      }
+      apply(_ -> withJobAtPier(files), PLANNED_MS);
 
-            give(new PermitEnd("job", endMs));
+      give(new PermitEnd("job", endMs));
 
-            assertThat(placesWithJobAt(PLANNED_MS + DAY_MS)).isEmpty();
-            assertThat(placesWithJobAt(PLANNED_MS).contains("pier")).isEqualTo(endMs > PLANNED_MS);
-            assertThatThrownBy(() -> give(new PermitEnd("jog", endMs)))
-                .isInstanceOf(NothingToChangeException.class);
-          });
+      assertThat(placesWithJobAt(PLANNED_MS + DAY_MS)).isEmpty();
+      assertThat(placesWithJobAt(PLANNED_MS).contains("pier")).isEqualTo(endMs > PLANNED_MS);
+      assertThatThrownBy(() -> give(new PermitEnd("jog", endMs)))
+          .isInstanceOf(NothingToChangeException.class);
     }
   }
 
   @ParameterizedTest
   @ValueSource(longs = {MissionChanges.SOON, PLANNED_MS - DAY_MS})
   void aPermitThatAnotherRegionKeepsStaysInThePlans(long endMs) {
-    finalized(
-        () -> {
-          apply(_ -> withJobAtPier(first), PLANNED_MS);
-          Mission files = filesWith(edits(Edit.PERMIT_ENDED));
+    apply(_ -> withJobAtPier(first), PLANNED_MS);
+    Mission files = filesWith(edits(Edit.PERMIT_ENDED));
 
-          give(
-              new MissionApplication(
-                  _ -> files, new FilesBasis.Overwrite(), false, endMs, Set.of("job")));
+    give(
+        new MissionApplication(
+            _ -> files, new FilesBasis.Overwrite(), false, endMs, Set.of("job")));
 
-          assertThat(placesWithJobAt(PLANNED_MS)).containsExactly("pier");
-        });
+    assertThat(placesWithJobAt(PLANNED_MS)).containsExactly("pier");
   }
 
   @Test
   void itIsNotLeftToAPlanThatEndsThePermitLater() {
-    finalized(
-        () -> {
-          give(new PermitEnd("job", PLANNED_MS));
-          assertThat(placesWithJobAt(2 * DAY_MS)).containsExactly("yard");
+    give(new PermitEnd("job", PLANNED_MS));
+    assertThat(placesWithJobAt(2 * DAY_MS)).containsExactly("yard");
 
-          give(new PermitEnd("job", MissionChanges.SOON));
-          assertThat(placesWithJobAt(2 * DAY_MS)).isEmpty();
-          assertThat(placesWithJobAt(PLANNED_MS)).isEmpty();
-        });
+    give(new PermitEnd("job", MissionChanges.SOON));
+    assertThat(placesWithJobAt(2 * DAY_MS)).isEmpty();
+    assertThat(placesWithJobAt(PLANNED_MS)).isEmpty();
   }
 
   @Test
-  void itWaitsForFinalizingAndCannotReachBack() {
-    new Release("unfinalized", FormatChange.NAMED_PERMIT_ENDS.format())
-        .run(
-            () ->
-                assertThatThrownBy(() -> give(new PermitEnd("job", MissionChanges.SOON)))
-                    .hasMessageContaining("cluster finalize"));
-    finalized(
-        () -> {
-          Runnable backdated = () -> give(new PermitEnd("job", DAY_MS / 2));
-          assertThatThrownBy(backdated::run).hasMessageContaining("cannot reach back");
-          apply(edits(Edit.PERMIT_ENDED), MissionChanges.SOON);
-          apply(_ -> withJobAtPier(filesWith(edits(Edit.PERMIT_ENDED))), PLANNED_MS);
-          assertThatThrownBy(backdated::run).isInstanceOf(RefusedChangeException.class);
-          assertThat(placesWithJobAt(PLANNED_MS)).containsExactly("pier");
-        });
+  void itCannotReachBack() {
+    Runnable backdated = () -> give(new PermitEnd("job", DAY_MS / 2));
+    assertThatThrownBy(backdated::run).hasMessageContaining("cannot reach back");
+    apply(edits(Edit.PERMIT_ENDED), MissionChanges.SOON);
+    apply(_ -> withJobAtPier(filesWith(edits(Edit.PERMIT_ENDED))), PLANNED_MS);
+    assertThatThrownBy(backdated::run).isInstanceOf(RefusedChangeException.class);
+    assertThat(placesWithJobAt(PLANNED_MS)).containsExactly("pier");
   }
 
   private static Mission withJobAtPier(Mission files) {
@@ -327,34 +283,33 @@ class PlanAndOrderTest {
 
   @Test
   void aFieldThatBothSetIsThePlansFromItsTime() {
-    finalized(
-        () -> {
-          apply(edits(Edit.SPEED, Edit.HEIGHT), PLANNED_MS);
-          apply(edits(Edit.SPEED), MissionChanges.SOON);
-          apply(edits(Edit.KIND), MissionChanges.SOON);
+    apply(edits(Edit.SPEED, Edit.HEIGHT), PLANNED_MS);
+    apply(edits(Edit.SPEED), MissionChanges.SOON);
+    apply(edits(Edit.KIND), MissionChanges.SOON);
 
-          Mission expected = filesWith(edits(Edit.SPEED, Edit.HEIGHT, Edit.KIND));
-          assertThat(fromThen(Plans.eventual(known)).differingFrom(fromThen(expected))).isEmpty();
-        });
+    Mission expected = filesWith(edits(Edit.SPEED, Edit.HEIGHT, Edit.KIND));
+    assertThat(fromThen(Plans.eventual(known)).differingFrom(fromThen(expected))).isEmpty();
   }
 
+  /** Release 0.6.0 stored its plans without the items that their authors had found. */
   @Test
-  void untilFinalizingAnOrderThatAPlanWouldUndoIsRefused() {
-    new Release("unfinalized", FormatChange.PLAN_BASES.format())
-        .run(
-            () -> {
-              apply(edits(Edit.DEFAULT_LIMIT), PLANNED_MS);
+  void anOrderThatAPlanWithNoBaseWouldUndoIsRefused() {
+    apply(edits(Edit.DEFAULT_LIMIT), PLANNED_MS);
+    known = known.withPlans(known.plans().stream().map(PlanAndOrderTest::withoutBase));
 
-              assertThatThrownBy(() -> apply(edits(Edit.PERMIT_ENDED), MissionChanges.SOON))
-                  .hasMessageContainingAll("plan 2", "place yard of radio", "mission cancel");
-              apply(edits(Edit.SPEED), MissionChanges.SOON);
-            });
+    assertThatThrownBy(() -> apply(edits(Edit.PERMIT_ENDED), MissionChanges.SOON))
+        .hasMessageContainingAll("plan 2", "place yard of radio", "mission cancel");
+    apply(edits(Edit.SPEED), MissionChanges.SOON);
   }
 
-  private static void finalized(Runnable test) {
-    Release release = new Release("finalized", FormatChange.PLAN_BASES.format());
-    release.use(release.newestFormat());
-    release.run(test);
+  private static Plan withoutBase(Plan plan) {
+    return new Plan(
+        plan.id(),
+        plan.fromMs(),
+        plan.edit(),
+        plan.joining(),
+        Optional.empty(),
+        plan.keptPermits());
   }
 
   private Configuration founded() {

@@ -1,12 +1,12 @@
 package jigsaw.control.orders;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import jigsaw.api.configuration.Configuration;
 import jigsaw.control.Fleets;
 import jigsaw.control.placement.PlacementPlanner;
-import jigsaw.core.bytes.Release;
 import jigsaw.core.change.FilesBasis;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
@@ -32,12 +32,9 @@ class PermitNamesOrderTest {
   }
 
   @Test
-  void aNameThatSaysWhichWaitsForTheUpgrade() {
-    Runnable order = () -> apply(permitting(AGENT), permitting("agent:" + AGENT));
-    assertThatThrownBy(order::run).hasMessageContaining("cluster finalize");
-    Release finalized = new Release("test", 3);
-    finalized.use(3);
-    finalized.run(order);
+  void aNameMaySayThatItIsAnAgents() {
+    assertThatCode(() -> apply(permitting(AGENT), permitting("agent:" + AGENT)))
+        .doesNotThrowAnyException();
   }
 
   private static void apply(Mission first, Mission files) {

@@ -9,8 +9,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import jigsaw.api.region.RegionMap;
-import jigsaw.core.bytes.FormatChange;
-import jigsaw.core.bytes.Release;
 import jigsaw.core.scope.Territory;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
@@ -86,9 +84,7 @@ class RegionCallsTest {
       world.network().noticeCuts(0, far);
     }
     CompletableFuture<byte[]> answer = calls.getFirst().call("east", "echo", new byte[1], 20_000);
-    Release finalized = new Release("finalized", FormatChange.DETOURS.format());
-    finalized.use(finalized.newestFormat());
-    finalized.run(() -> world.runFor(2000));
+    world.runFor(2000);
     assertThat(answer.resultNow()).hasSize(1);
     assertThat(served).doesNotHaveDuplicates();
   }

@@ -13,7 +13,6 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.rule.Rule;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * reach. A place has one gap for each {@link BlindBundle}, and narrows it by looking here.
  */
 public final class BlindBundles {
+  /** A test raises it, to compare the answers with those that no bundle has a part in. */
+  static final ScopedValue<Integer> MOST_DOUBTS_APART = ScopedValue.newInstance();
+
   /**
    * Beyond so many the oldest are forgotten. Their gaps stay, and closures still apply to those.
    */
@@ -44,9 +46,9 @@ public final class BlindBundles {
   /** The closures of agents that have bundles, until they are sealed. */
   private final Set<Doubt> unsealed = new LinkedHashSet<>();
 
-  /** Before that, a bundle lasts only for the input that brings it. */
-  public static boolean areSaved() {
-    return FormatChange.BLIND_BUNDLES.isInUse();
+  /** A place keeps so many doubts of one agent apart. Further blinds are bundled. */
+  public static int mostDoubtsApart() {
+    return MOST_DOUBTS_APART.orElse(64);
   }
 
   public @Nullable BlindBundle of(Gap gap) {
@@ -132,11 +134,7 @@ public final class BlindBundles {
 
   /** Ends an input. What a snapshot would lack must decide nothing later. */
   public void forgetSurplus() {
-    int most = oldestFirst.isEmpty() || areSaved() ? MOST_BLINDS : 0;
-    if (most == 0) {
-      unsealed.clear();
-    }
-    while (byId.size() > most) {
+    while (byId.size() > MOST_BLINDS) {
       BlindBundle oldest = oldestFirst.remove();
       oldest.ids().forEach(byId::remove);
       beside(oldest.blinds().getFirst().doubt()).remove(oldest);
@@ -145,7 +143,7 @@ public final class BlindBundles {
 
   /** With none it takes no room. */
   public void write(ByteWriter out) {
-    if (!oldestFirst.isEmpty() && FormatChange.BLIND_BUNDLES.isInUse()) {
+    if (!oldestFirst.isEmpty()) {
       out.u8(PREFIX)
           .list(oldestFirst, (bundle, to) -> to.list(bundle.blinds(), BundledBlind::write))
           .list(unsealed, Doubt::write);

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Doubt;
@@ -244,7 +243,7 @@ public record Gap(
 
   void write(ByteWriter out) {
     out.varint(agent).choice(cause);
-    if (bundle != BlindBundle.NONE && FormatChange.BLIND_BUNDLES.isInUse()) {
+    if (bundle != BlindBundle.NONE) {
       out.u8(OF_BUNDLE).int64(bundle);
     }
     terms.write(out);

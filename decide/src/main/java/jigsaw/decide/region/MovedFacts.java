@@ -1,7 +1,6 @@
 package jigsaw.decide.region;
 
 import java.util.List;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.log.Event;
 import jigsaw.core.report.Doubt;
 import jigsaw.core.report.DoubtTerms;
@@ -31,8 +30,7 @@ public final class MovedFacts {
         List<? extends Fact> possible = byMs == 0 ? List.of() : summary.forHiddenLag(fact, byMs);
         possible.forEach(allowance::fact);
         long startMs = mission.startOf(mission.windowOf(fact.fromMs()));
-        if (FormatChange.HIDDEN_MOVES.isInUse()
-            && possible.stream().anyMatch(moved -> moved.fromMs() < startMs)) {
+        if (possible.stream().anyMatch(moved -> moved.fromMs() < startMs)) {
           int agent = authorOf(fact, rulebook.roster());
           allowance.doubt(Doubt.ofCrossing(fact.rule(), fact.place(), agent, startMs));
         }

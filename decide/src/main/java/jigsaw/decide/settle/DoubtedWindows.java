@@ -6,7 +6,6 @@ import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.probe.RareBranch;
 import jigsaw.core.rule.Rule;
@@ -328,7 +327,7 @@ final class DoubtedWindows {
   }
 
   void write(ByteWriter out) {
-    if (hasStaleBundles && FormatChange.BLIND_BUNDLES.isInUse()) {
+    if (hasStaleBundles) {
       out.u8(STALE_BUNDLES);
     }
     out.bool(used);

@@ -229,7 +229,7 @@ final class Doubts {
     if (isOneOfACrowd(added)) {
       loseForGood(added, open);
     } else {
-      doubted.add(BlindBundles.areSaved() ? added.standingFor(bundle) : added, open);
+      doubted.add(added.standingFor(bundle), open);
     }
   }
 

@@ -7,7 +7,6 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.Disproof;
 import jigsaw.core.rule.Rule;
@@ -165,7 +164,7 @@ final class OpenWindows {
         .forEach(
             span ->
                 removed.remove(mission.windowOf(span.fromMs()), mission.windowOf(span.toMs() - 1)));
-    for (int i = 0; i < removed.rangeCount() && FormatChange.ENDED_UNKNOWNS.isInUse(); i++) {
+    for (int i = 0; i < removed.rangeCount(); i++) {
       out.add(Verdict.ended(subject(removed.first(i), removed.last(i) + 1)));
     }
   }

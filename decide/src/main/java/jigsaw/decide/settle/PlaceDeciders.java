@@ -48,12 +48,6 @@ public final class PlaceDeciders {
   /** A rule's places, times the gaps that each may have before further blinds are bundled. */
   private static final int MOST_GAPS_APART = 1 << 18;
 
-  /** The same for the doubts of one agent at one place. */
-  private static final int MOST_DOUBTS_APART = 64;
-
-  /** A bundle that is not saved loses its closures, so it is made only of a backlog. */
-  private static final int LEAST_UNSAVED_BUNDLE = 8;
-
   private final FleetCoverage coverage;
   private final Archive archive;
   private Rulebook rulebook;
@@ -256,10 +250,6 @@ public final class PlaceDeciders {
 
   /** Whether these blinds of one agent, which come among so many, are to be bundled. */
   private boolean areTooMany(List<Doubt> blinds, int coming, Rule rule) {
-    boolean saved = BlindBundles.areSaved();
-    if (!saved && blinds.size() < LEAST_UNSAVED_BUNDLE) {
-      return false;
-    }
     int room = MOST_GAPS_APART / Math.max(1, rule.places().shapeCount()) - coming;
     int agent = blinds.getFirst().agent();
     return blinds.stream().anyMatch(blind -> bundles.hasPlaceFor(blind, rule))
@@ -268,7 +258,7 @@ public final class PlaceDeciders {
             .anyMatch(
                 book ->
                     book.size() > room
-                        || (saved && book.doubtsOf(agent) + blinds.size() > MOST_DOUBTS_APART));
+                        || book.doubtsOf(agent) + blinds.size() > BlindBundles.mostDoubtsApart());
   }
 
   private void bundle(List<Doubt> blinds, Rule rule) {

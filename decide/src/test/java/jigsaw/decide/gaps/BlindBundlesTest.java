@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import jigsaw.core.bytes.Release;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.RecoveredSpan;
@@ -42,58 +41,50 @@ class BlindBundlesTest {
             .toList();
     RuleSpec rule =
         new RuleSpec("r", "collection", RuleSpec.Scope.REACH, sites, 21_600_000, List.of("a", "b"));
-    inFormat(
-        3,
-        () -> {
-          ScriptedShard shard = new ScriptedShard(mission(AGENTS, 60_000, List.of(rule)));
-          for (int agent = 0; agent < AGENTS; agent++) {
-            for (int blind = 0; blind < 100; blind++) {
-              int second = 12 * (blind * AGENTS + agent);
-              shard.record(agent, Event.blind(at(second), lat(0), lon(0), at(second + 10)));
-              Event fix = Event.position(at(second + 10), lat(0), lon(0));
-              shard.record(
-                  agent,
-                  recovers
-                      ? new RecoveredSpan(at(second), at(second + 10), Concerns.ALL).at(fix)
-                      : fix);
-            }
-            shard.decide(9603);
-          }
-          shard.restart();
-          shard.seal(9600, IntStream.range(0, AGENTS).toArray());
-          shard.decide(9604);
+    ScriptedShard shard = new ScriptedShard(mission(AGENTS, 60_000, List.of(rule)));
+    for (int agent = 0; agent < AGENTS; agent++) {
+      for (int blind = 0; blind < 100; blind++) {
+        int second = 12 * (blind * AGENTS + agent);
+        shard.record(agent, Event.blind(at(second), lat(0), lon(0), at(second + 10)));
+        Event fix = Event.position(at(second + 10), lat(0), lon(0));
+        shard.record(
+            agent,
+            recovers ? new RecoveredSpan(at(second), at(second + 10), Concerns.ALL).at(fix) : fix);
+      }
+      shard.decide(9603);
+    }
+    shard.restart();
+    shard.seal(9600, IntStream.range(0, AGENTS).toArray());
+    shard.decide(9604);
 
-          for (int second : List.of(30, 5000, 9599)) {
-            assertThat(shard.verdict(0, 0, second).isAllClear()).isEqualTo(recovers);
-            assertThat(shard.verdict(0, 1, second).isAllClear()).isTrue();
-          }
-        });
+    for (int second : List.of(30, 5000, 9599)) {
+      assertThat(shard.verdict(0, 0, second).isAllClear()).isEqualTo(recovers);
+      assertThat(shard.verdict(0, 1, second).isAllClear()).isTrue();
+    }
   }
 
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("seeds", 10));
   }
 
-  /** In the older format, a rule with so few places has no bundles. */
   @ParameterizedTest
   @MethodSource("seeds")
   void bundlesChangeNoAnswer(int seed) {
-    assertThat(answers(seed, 3)).containsExactlyEntriesOf(answers(seed, 2));
+    Map<String, Answer> unbundled =
+        ScopedValue.where(BlindBundles.MOST_DOUBTS_APART, Integer.MAX_VALUE)
+            .call(() -> answers(seed));
+    assertThat(answers(seed)).containsExactlyEntriesOf(unbundled);
   }
 
-  private static Map<String, Answer> answers(int seed, int format) {
+  private static Map<String, Answer> answers(int seed) {
     Map<String, Answer> answers = new TreeMap<>();
-    inFormat(
-        format,
-        () -> {
-          for (Verdict record : play(new Random(seed * 7919L)).feed()) {
-            for (long ms = record.fromMs(); ms < record.toMs(); ms += 10_000) {
-              String window = record.rule() + " " + record.place() + " " + (ms - at(0)) / 1000;
-              assertThat(answers.put(window, record.answer()))
-                  .isIn(null, Answer.UNKNOWN, record.answer());
-            }
-          }
-        });
+    for (Verdict record : play(new Random(seed * 7919L)).feed()) {
+      for (long ms = record.fromMs(); ms < record.toMs(); ms += 10_000) {
+        String window = record.rule() + " " + record.place() + " " + (ms - at(0)) / 1000;
+        assertThat(answers.put(window, record.answer()))
+            .isIn(null, Answer.UNKNOWN, record.answer());
+      }
+    }
     return answers;
   }
 
@@ -163,11 +154,5 @@ class BlindBundlesTest {
         IntStream.range(0, agents).mapToObj(n -> Field.agent("a" + n, 0)).toList(),
         List.of(),
         rules);
-  }
-
-  private static void inFormat(int format, Runnable steps) {
-    Release release = new Release("test", 3);
-    release.use(format);
-    release.run(steps);
   }
 }

@@ -8,7 +8,6 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.EventReader;
 import jigsaw.core.log.LogBase;
@@ -374,8 +373,7 @@ final class Intake {
     List<Marker> due = new ArrayList<>();
     for (Marker marker : sent.markers()) {
       long window = marker.window();
-      if (window < mission.firstWindow()
-          || (window > mission.lastWindow() && !FormatChange.REPEATED_OFFS.isInUse())) {
+      if (window < mission.firstWindow()) {
         noteProblem(
             session, AgentProblem.Cause.MALFORMED, "it marked a window outside the mission");
         reject(session, ToAgent.Reject.Cause.OUTSIDE_MISSION, marker);

@@ -133,11 +133,7 @@ public final class Session {
     if (FormatChange.REPORTED_ACTIONS.isInUse()) {
       return version;
     }
-    return Math.min(
-        version,
-        FormatChange.REPEATED_OFFS.isInUse()
-            ? FromAgent.REPEATING_VERSION
-            : FromAgent.OLDEST_VERSION);
+    return Math.min(version, FromAgent.REPEATING_VERSION);
   }
 
   /** A link may outlast {@code cluster finalize} by weeks. */

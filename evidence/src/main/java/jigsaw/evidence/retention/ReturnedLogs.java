@@ -28,8 +28,7 @@ import jigsaw.wire.Placement;
  * a backup that is older than the move.
  *
  * <p>Each parcel is answered with all that the member knows to be durable, and the next follows
- * from that, so any may be lost or repeated. A member of release 0.6.0 drops them, and another is
- * tried.
+ * from that, so any may be lost or repeated.
  */
 public final class ReturnedLogs {
   private static final int LOGS_AT_ONCE = 16;

@@ -1,7 +1,7 @@
 package jigsaw.core.bytes;
 
 /**
- * Every change, since release 0.6.0, to what nodes store or tell each other. To make one:
+ * Every change, since release 0.7.0, to what nodes store or tell each other. To make one:
  *
  * <ol>
  *   <li>Add a constant here, whose format is one more than the last release's newest.
@@ -13,64 +13,6 @@ package jigsaw.core.bytes;
  * <p>{@code FormatGuardTest} fails if an encoder changes in any other way.
  */
 public enum FormatChange {
-  /** A hand-over carries revoked keys, lost places, breaches of limits and every mark. */
-  WHOLE_HANDOVER(3),
-  /** A shard notes when it has lost history, and agents get pulses by which to tell it. */
-  LOST_HISTORY(3),
-
-  /** A node tells how far the agreed time is from its own clock. */
-  AGREED_TIME(3),
-  /** Nodes compare digests of their first mission and placement. */
-  FIRST_DIGESTS(3),
-  /** A plan keeps its items as its author found them. */
-  PLAN_BASES(3),
-  /** A node carries messages to other regions for one that has lost its uplink. */
-  DETOURS(3),
-
-  /** Other regions copy planned places, so a plan is cancelled only once they have heard. */
-  PLANNED_COPIES(3),
-  /** A slice says which sites an unheard order may have changed, and collects wait for that. */
-  AWAITED_SITES(3),
-  /** A permit's name may have spaces, or say whether it is an agent's or a squad's. */
-  PERMIT_NAMES(3),
-
-  /**
-   * An alert's id names the region that sends it, and regions keep copies of each other's routes.
-   */
-  REGIONAL_ALERTS(3),
-
-  /** Coverage, doubts and checkpoints say which of its limits an agent's log has disproved. */
-  DISPROVED_LIMITS(3),
-
-  /** Agents may repeat an off, or mark a window after the end. An earlier node objects to both. */
-  REPEATED_OFFS(3),
-
-  /**
-   * An order keeps the regions that were to carry it out, so that no other does when it is
-   * repeated.
-   */
-  ORDER_PARTIES(3),
-  /** A shard keeps many blinds once, and its places refer to them. */
-  BLIND_BUNDLES(3),
-  /** A host offers a further stand-in, and a take-over can be given again. */
-  STAND_INS_MOVE(3),
-  /** A mirror's image says that a region is about to be split off. */
-  MIRRORED_GROWTH(3),
-  /** A record can end an Unknown that no verdict will follow. */
-  ENDED_UNKNOWNS(3),
-  /** A route keeps the regions of the confined admin who gave it. */
-  CONFINED_ROUTES(3),
-  /** The audit log has the account of one who signed on. */
-  AUDITED_ACCOUNTS(3),
-  /** A sign-out names its browser too, whatever token each tab has. */
-  BROWSER_SIGN_OUTS(3),
-  /** A lag that a link's delay hides moves totals by seconds, and pieces over a window's start. */
-  HIDDEN_MOVES(3),
-  /** A split gives a renamed region's places to its heir. Both sides go by the halt's format. */
-  HEIRS_IN_SPLITS(3),
-  /** An order names the permit that it ends, and so reaches places that only plans give it at. */
-  NAMED_PERMIT_ENDS(3),
-
   /** Regions tell an order when they have each permit, so that it finds which permits it ends. */
   PERMIT_TIMELINES(4),
   /** An order can add one permit to a place, without restating the place. */

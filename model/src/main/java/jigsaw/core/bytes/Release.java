@@ -12,20 +12,26 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class Release {
   public static final String NAME = "0.7.0";
 
-  /** That of release 0.6.0, the first from which nodes are upgraded one at a time. */
+  /** The format of data that names none. Release 0.6.0 wrote it. */
   public static final int BASE_FORMAT = 2;
+
+  /**
+   * That of the last release, to which a cluster can go back until it is finalized. Older data is
+   * read, but all that is added to it has at least this format.
+   */
+  public static final int OLDEST_WRITTEN_FORMAT = 3;
 
   private static final Release OF_PROCESS =
       new Release(
           NAME,
           Arrays.stream(FormatChange.values())
               .mapToInt(FormatChange::format)
-              .reduce(BASE_FORMAT, Math::max));
+              .reduce(OLDEST_WRITTEN_FORMAT, Math::max));
   private static final ScopedValue<Release> SIMULATED = ScopedValue.newInstance();
 
   private final String name;
   private final int newestFormat;
-  private final AtomicInteger formatInUse = new AtomicInteger(BASE_FORMAT);
+  private final AtomicInteger formatInUse = new AtomicInteger(OLDEST_WRITTEN_FORMAT);
 
   public Release(String name, int newestFormat) {
     this.name = name;

@@ -4,7 +4,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.FarSite;
 import jigsaw.core.spec.Mission;
@@ -45,12 +44,9 @@ final class SiteNames {
 
   /** Whether it was then the name of a site that this region had no need to copy. */
   boolean isFar(String name, long timeMs) {
-    // Unless awaited sites are noted, a copy may have ended only for an order's outcome.
     return far.has(ruleName, name, timeMs)
         && !far.isAwaited(ruleName, name, timeMs)
-        && (FormatChange.AWAITED_SITES.isInUse()
-            ? !isHeld(name, timeMs)
-            : namesakes(name).isEmpty());
+        && !isHeld(name, timeMs);
   }
 
   private boolean isHeld(String name, long timeMs) {

@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.filter.FarSiteNames;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.BorderNames;
@@ -93,9 +92,7 @@ public final class FarNames {
         entries.add(told);
       }
     }
-    if (FormatChange.AWAITED_SITES.isInUse()) {
-      await(AwaitedSites.of(statement), whole && !statement.inDoubt());
-    }
+    await(AwaitedSites.of(statement), whole && !statement.inDoubt());
     if (statement.inDoubt()) {
       return entries;
     }

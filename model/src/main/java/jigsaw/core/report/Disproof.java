@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.stream.LongStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventView;
 import jigsaw.core.log.LateRecord;
@@ -127,7 +126,7 @@ public record Disproof(List<Excess> excesses) {
 
   /** An empty one takes no room. */
   public void write(ByteWriter out) {
-    if (!isEmpty() && FormatChange.DISPROVED_LIMITS.isInUse()) {
+    if (!isEmpty()) {
       out.u8(PREFIX).list(excesses, Excess::write);
     }
   }

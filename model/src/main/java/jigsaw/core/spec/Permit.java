@@ -33,11 +33,6 @@ public record Permit(String name, List<String> agents, long fromMs, long toMs) {
         roster.stream().flatMap(row -> Stream.of(row.name(), row.squad())).toList());
   }
 
-  /** Whether release 0.6.0 reads that name as this one does. */
-  public static boolean isPlain(String name) {
-    return !isQualified(name) && !name.contains(" ");
-  }
-
   /** Whether that name says if it is an agent's or a squad's. */
   public static boolean isQualified(String name) {
     return name.startsWith(AGENT) || name.startsWith(SQUAD);

@@ -1,5 +1,6 @@
 package jigsaw.node.release;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import jigsaw.api.configuration.FormatSetting;
@@ -52,6 +53,9 @@ public final class Upgrades {
     survey = new ReleaseSurvey(host, loop, peers, regions, control::current, this::answer);
     control.subscribe(loop, latest -> follow(FormatSetting.of(latest)));
     loop.execute(this::askIfUnconfirmed);
+    if (FormatSetting.of(control.current()) < Release.OLDEST_WRITTEN_FORMAT) {
+      loop.execute(this::stopBesideOlderNodes);
+    }
   }
 
   /**
@@ -86,7 +90,7 @@ public final class Upgrades {
             format ->
                 (current, nowMs) -> {
                   Outcome resumed = Restores.resume().applyTo(current, nowMs);
-                  if (FormatSetting.of(current) < format) {
+                  if (Math.max(FormatSetting.of(current), Release.OLDEST_WRITTEN_FORMAT) < format) {
                     throw new RefusedChangeException(
                         "its data has format %d, and another region has been finalized at format %d. Run 'jigsaw cluster finalize', and then resume"
                             .formatted(FormatSetting.of(current), format));
@@ -110,7 +114,7 @@ public final class Upgrades {
         .ifPresentOrElse(
             control.misfit()::complete,
             () -> {
-              mark(format);
+              mark(Math.max(format, Release.OLDEST_WRITTEN_FORMAT));
               release.use(format);
             });
   }
@@ -119,6 +123,23 @@ public final class Upgrades {
     if (format > markedFormat) {
       markData.accept(format);
       markedFormat = format;
+    }
+  }
+
+  /** Such a node could misread what this one tells it. */
+  private void stopBesideOlderNodes() {
+    for (var asked : List.of(survey.ofRegion(0), survey.ofOtherRegions())) {
+      var _ = asked.thenAccept(nodes -> nodes.forEach(this::stopBesideIfOlder));
+    }
+  }
+
+  private void stopBesideIfOlder(NodeRelease node) {
+    if (!node.getRelease().isEmpty() && node.getNewestFormat() < Release.OLDEST_WRITTEN_FORMAT) {
+      control
+          .misfit()
+          .complete(
+              "%s still runs release %s, beside which this one cannot run. Stop every node, and then start them all with this release"
+                  .formatted(node.getNode(), node.getRelease()));
     }
   }
 

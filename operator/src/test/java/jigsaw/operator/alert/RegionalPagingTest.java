@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import jigsaw.api.configuration.Order;
-import jigsaw.core.bytes.Release;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.spec.Homes;
 import jigsaw.core.spec.Mission;
@@ -339,17 +338,13 @@ class RegionalPagingTest {
                     "south",
                     Map.of("north", "south", "south", "south", "east", "south"),
                     Map.of())));
-    Release release = new Release("test", 3);
-    release.use(3);
-    release.run(
-        () ->
-            south.add(
-                route -> {
-                  route.putArray("regions").add("south");
-                  if (!giver.isEmpty()) {
-                    route.putArray("confined_to").add(giver);
-                  }
-                }));
+    south.add(
+        route -> {
+          route.putArray("regions").add("south");
+          if (!giver.isEmpty()) {
+            route.putArray("confined_to").add(giver);
+          }
+        });
     hear(south, crowded(0, 1));
     assertThat(south.pages()).isEqualTo(pages);
   }
@@ -357,15 +352,11 @@ class RegionalPagingTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void aConfinedAdminsRouteFollowsItsRegionToANewName(int newAgents) {
-    Release release = new Release("test", 3);
-    release.use(3);
-    release.run(
-        () ->
-            north.add(
-                route -> {
-                  route.putArray("regions").add("north");
-                  route.putArray("confined_to").add("north");
-                }));
+    north.add(
+        route -> {
+          route.putArray("regions").add("north");
+          route.putArray("confined_to").add("north");
+        });
     Mission before = ScriptedShift.MISSION;
     Mission renamed =
         before.withAgents(

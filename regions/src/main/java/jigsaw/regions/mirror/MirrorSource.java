@@ -19,7 +19,6 @@ import jigsaw.control.Control;
 import jigsaw.control.placement.Growth;
 import jigsaw.control.placement.Restores;
 import jigsaw.control.region.RegionLinks;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.scope.Territory;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
@@ -224,10 +223,7 @@ public final class MirrorSource {
           .setInDoubt(Restores.doubtSinceMs(stored).isPresent())
           .setFoundedMs(origin.foundedMs())
           .setLeaving(
-              Growth.in(stored)
-                  .filter(growth -> !growth.split() && FormatChange.MIRRORED_GROWTH.isInUse())
-                  .map(Growth::region)
-                  .orElse(""))
+              Growth.in(stored).filter(growth -> !growth.split()).map(Growth::region).orElse(""))
           .setRegion(
               ByteString.copyFrom(
                   new RegionMap(List.of(Partners.own(stored)), Territory.NONE).encode()))

@@ -23,7 +23,6 @@ import jigsaw.control.orders.MissionChanges;
 import jigsaw.control.orders.Plans;
 import jigsaw.control.placement.RegionSplit;
 import jigsaw.control.placement.Restores;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.change.Amendment;
 import jigsaw.core.change.MissionItem;
 import jigsaw.core.region.FarNames;
@@ -235,9 +234,9 @@ record BorderState(Configuration configuration) {
     return heardOf(region).getPrepared();
   }
 
-  /** Its mission, with what its plans will make of the places once no node cancels one unasked. */
+  /** Its mission, with what its plans will make of the places. */
   private Mission foreseen() {
-    return configuration.plans().isEmpty() || !FormatChange.PLANNED_COPIES.isInUse()
+    return configuration.plans().isEmpty()
         ? configuration.mission()
         : PlannedPlaces.in(configuration.mission(), Plans.eventual(configuration));
   }

@@ -93,9 +93,6 @@ final class Handover {
   private long unmatched;
   private long events;
 
-  /** It goes by the new epoch's format, since no order to finalize reaches this one any more. */
-  private volatile boolean takesAll;
-
   Handover(RegionGuard.Parts parts, Supplier<RegionMap.Region> later, Loop worker) {
     control = parts.control();
     queries = parts.shards().queries();
@@ -151,9 +148,6 @@ final class Handover {
     Mission mission = control.current().mission();
     var _ =
         announce(PATIENCE_MS)
-            .thenAccept(
-                answer ->
-                    takesAll = RegionMessages.parse(HandoverAnswer.parser(), answer).getTakesAll())
             .thenCompose(_ -> sendRevocations())
             .thenCompose(_ -> sendWithdrawals())
             .thenCompose(_ -> sendTokens())
@@ -183,31 +177,21 @@ final class Handover {
     RevokedKeys revoked = RevokedKeys.in(control.current().mission(), control.current().keys());
     return revoked.byKey().isEmpty()
         ? CompletableFuture.allOf()
-        : askOrKeep(
-            HandoverDesk.REVOKED_KEYS, BytesValue.of(ByteString.copyFrom(revoked.encode())));
+        : ask(HandoverDesk.REVOKED_KEYS, BytesValue.of(ByteString.copyFrom(revoked.encode())));
   }
 
   private CompletableFuture<?> sendWithdrawals() {
     Withdrawals ended = LostWithdrawals.in(control.current());
     return ended.equals(Withdrawals.NONE)
         ? CompletableFuture.allOf()
-        : askOrKeep(HandoverDesk.WITHDRAWALS, BytesValue.of(ByteString.copyFrom(ended.encode())));
+        : ask(HandoverDesk.WITHDRAWALS, BytesValue.of(ByteString.copyFrom(ended.encode())));
   }
 
   private CompletableFuture<?> sendTokens() {
     String tokens = control.current().settings().get(OperatorTokens.SETTING);
     return tokens == null
         ? CompletableFuture.allOf()
-        : askOrKeep(HandoverDesk.TOKENS, StringValue.of(tokens));
-  }
-
-  /** What the new epoch cannot take yet counts as left on this node. */
-  private CompletableFuture<?> askOrKeep(String service, MessageLite request) {
-    if (takesAll) {
-      return ask(service, request);
-    }
-    unmatched++;
-    return CompletableFuture.allOf();
+        : ask(HandoverDesk.TOKENS, StringValue.of(tokens));
   }
 
   private void onEnd(@Nullable Throwable failure) {
@@ -244,12 +228,6 @@ final class Handover {
     if (!page.unavailable().isEmpty()) {
       throw new IllegalStateException("a shard of this epoch is away");
     }
-    if (!takesAll) {
-      unmatched +=
-          page.verdicts().stream()
-              .filter(run -> run.rule() == Verdict.LIMITS && run.answer() == Answer.VIOLATION)
-              .count();
-    }
     Iterator<List<Verdict>> parts =
         page.verdicts().stream()
             .filter(run -> run.answer() != Answer.UNKNOWN)
@@ -258,19 +236,12 @@ final class Handover {
                     run.rule() == Verdict.LIMITS
                         ? !json.mission().isGuest(run.place())
                         : !json.mission().isForeign(run.rule(), run.place()))
-            .filter(this::isTakenOrElseLeft)
             .gather(Gatherers.windowFixed(PAGE_ITEMS))
             .iterator();
     return Steps.each(
         worker,
         parts,
         part -> sendPlaces(part, json.mission()).thenCompose(_ -> sendRecords(part, json)));
-  }
-
-  private boolean isTakenOrElseLeft(Verdict run) {
-    boolean isTaken = takesAll || run.rule() != Verdict.LIMITS;
-    unmatched += isTaken ? 0 : 1;
-    return isTaken;
   }
 
   /** The new epoch may have lost the orders that added them. */
@@ -291,7 +262,7 @@ final class Handover {
           rules.add(
               rule.withPlaces(List.of(rule.places().get(HotPlaces.placeOf(key)).during(span))));
         });
-    if (rules.isEmpty() || !takesAll) {
+    if (rules.isEmpty()) {
       return CompletableFuture.allOf();
     }
     Mission part =
@@ -343,7 +314,7 @@ final class Handover {
         .thenCompose(_ -> squads.base(agent))
         .thenComposeAsync(
             base ->
-                base.isEmpty() || !takesAll
+                base.isEmpty()
                     ? CompletableFuture.allOf()
                     : CompletableFuture.allOf(
                         ask(

@@ -26,7 +26,6 @@ import jigsaw.control.placement.Succession;
 import jigsaw.control.region.RegionCalls;
 import jigsaw.control.region.RegionLinks;
 import jigsaw.core.bytes.ByteReader;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.change.LostPlaces;
 import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.LogBase;
@@ -151,8 +150,7 @@ final class HandoverDesk {
                     List.of("they may have shown verdicts until " + Instant.ofEpochMilli(edgeMs))))
         // The answer sends the old epoch's readers away, perhaps to a neighbour.
         .thenCompose(_ -> news.spread(NEWS_PATIENCE_MS))
-        .thenApply(
-            _ -> HandoverAnswer.newBuilder().setTakesAll(FormatChange.WHOLE_HANDOVER.isInUse()));
+        .thenApply(_ -> HandoverAnswer.newBuilder().setTakesAll(true));
   }
 
   /**

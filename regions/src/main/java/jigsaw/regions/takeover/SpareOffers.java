@@ -7,7 +7,6 @@ import jigsaw.control.placement.Growth;
 import jigsaw.control.placement.NodeChanges;
 import jigsaw.control.placement.StandInMoves;
 import jigsaw.control.region.RegionCalls;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.host.Loop;
 import jigsaw.regions.mirror.Partners;
 import jigsaw.wire.Placement;
@@ -41,7 +40,6 @@ final class SpareOffers {
     Configuration known = control.current();
     int self = regions.links().self();
     if (!control.confirmed()
-        || !FormatChange.STAND_INS_MOVE.isInUse()
         || NodeChanges.drained(known).contains(self)
         || Growth.newNodes(known).contains(self)) {
       return;

@@ -15,7 +15,6 @@ import jigsaw.api.configuration.Lineage;
 import jigsaw.api.region.RegionMap;
 import jigsaw.control.placement.Succession;
 import jigsaw.control.region.RegionCalls;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.host.Disk;
 import jigsaw.host.Host;
 import jigsaw.regions.mirror.MirrorKeeper;
@@ -116,7 +115,7 @@ final class StandInNodes {
 
   /** A stand-in keeps its name when a take-over is given again. */
   private static String questionFor(Placement.Node standIn, RegionMap.Region region) {
-    return standIn.name() + (FormatChange.STAND_INS_MOVE.isInUse() ? " " + region.epoch() : "");
+    return standIn.name() + " " + region.epoch();
   }
 
   private void prepare(RegionMap.Region region, Placement.Node node) {

@@ -14,7 +14,6 @@ import jigsaw.api.region.RegionMap;
 import jigsaw.control.Control;
 import jigsaw.control.admin.Administration;
 import jigsaw.control.region.RegionCalls;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.host.Loop;
 import jigsaw.regions.mirror.MirrorKeeper;
 import jigsaw.regions.mirror.Partners;
@@ -104,12 +103,6 @@ public final class TakeOverPlanner {
                   : stillAnswers(region, nodes.links().own())));
     }
     boolean again = Partners.regionMapOf(known).hostsOf(lost).contains(known.region());
-    if (again && !FormatChange.STAND_INS_MOVE.isInUse()) {
-      return CompletableFuture.completedFuture(
-          refusal(
-              "region %s has been taken over, which can be done again only after 'jigsaw cluster finalize'. If it does not serve, start its stand-ins' hosts"
-                  .formatted(region)));
-    }
     return (again ? whoHasAQuorum(region) : whoAnswers(region))
         .thenCombine(
             offers(known, region, basePort),

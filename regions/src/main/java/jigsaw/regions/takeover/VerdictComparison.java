@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 import jigsaw.api.configuration.Configuration;
 import jigsaw.api.feed.Selection;
 import jigsaw.control.region.RegionCalls;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Verdict;
@@ -73,7 +72,7 @@ final class VerdictComparison {
     }
 
     Stream<Verdict> toMark() {
-      if (hasBareMark() && present.isAllClear() && FormatChange.WHOLE_HANDOVER.isInUse()) {
+      if (hasBareMark() && present.isAllClear()) {
         return Stream.of(former.over(present.fromMs(), present.toMs(), List.of()));
       }
       return Stream.of(present.asContradicted())

@@ -3,7 +3,6 @@ package jigsaw.rules.budget;
 import java.util.List;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.geo.Locator;
 import jigsaw.core.geo.Places;
 import jigsaw.core.log.EventView;
@@ -61,10 +60,7 @@ record TotalSummary(Rule rule) implements Summary {
   public List<? extends Fact> forHiddenLag(Fact fact, long byMs) {
     long seconds =
         Math.clamp(Math.ceilDiv(Math.abs(byMs) - spareMs(), 1000), 0, HiddenMoves.MOST_SECONDS);
-    List<Near> copies =
-        FormatChange.HIDDEN_MOVES.isInUse()
-            ? HiddenMoves.of(fact, Long.signum(byMs) * (int) seconds)
-            : List.of();
+    List<Near> copies = HiddenMoves.of(fact, Long.signum(byMs) * (int) seconds);
     return Stream.concat(withoutInset(fact).stream(), copies.stream()).toList();
   }
 

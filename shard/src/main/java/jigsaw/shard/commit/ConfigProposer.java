@@ -4,7 +4,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import jigsaw.consensus.Group;
 import jigsaw.control.Start;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.spec.Mission;
 import jigsaw.shard.state.ConfigEntry;
 import jigsaw.shard.state.ProgressTokens;
@@ -74,8 +73,7 @@ public final class ConfigProposer {
   /** As when the backup is from before the finalizing. */
   private boolean hasUnnotedLoss() {
     return state.doubtFromMs() < Math.min(state.timeMs(), group.loop().wallMs())
-        && !state.lostTimes().intersects(state.doubtFromMs(), Mission.NO_END)
-        && FormatChange.LOST_HISTORY.isInUse();
+        && !state.lostTimes().intersects(state.doubtFromMs(), Mission.NO_END);
   }
 
   /** Brings the shard to the configuration that this node knows, if that is later. */
@@ -89,8 +87,7 @@ public final class ConfigProposer {
     if (mustRenumber()) {
       if (start.confirmedRevision() != Start.NOT_CONFIRMED) {
         long present = group.loop().wallMs() * Cursor.POSITIONS_PER_MS;
-        boolean isLoss =
-            (knowsOfLoss() || progressTokens.lieAhead()) && FormatChange.LOST_HISTORY.isInUse();
+        boolean isLoss = (knowsOfLoss() || progressTokens.lieAhead());
         propose(
             new ConfigEntry.Renumber(
                 Math.max(present, lost.end()), !knowsOfLoss(), isLoss ? group.loop().wallMs() : 0));

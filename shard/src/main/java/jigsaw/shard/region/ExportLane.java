@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.Gatherers;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.BorderNames;
 import jigsaw.core.rule.Rulebook;
@@ -182,7 +181,7 @@ final class ExportLane {
     if (!payload.isEmpty()
         || export.hasFolded()
         || export.getCoverageCount() > 0
-        || (window > toldWindow && hasGuests() && FormatChange.LOST_HISTORY.isInUse())
+        || (window > toldWindow && hasGuests())
         || !exports.log().isInMemoryAfter(exports.log().sharedWith(sent))) {
       sendStep(export.setCargo(payload.finish()).setLatest(true), end, false);
       toldWindow = window;

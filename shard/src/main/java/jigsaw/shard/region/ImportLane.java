@@ -154,9 +154,6 @@ final class ImportLane {
   /** Of the lost times, only those that this leader has yet to commit. */
   private HomeHistory historyIn(BorderLetter message) {
     BorderExport export = message.getExport();
-    if (!FormatChange.LOST_HISTORY.isInUse()) {
-      return HomeHistory.NONE;
-    }
     return new HomeHistory(
         export.getLatest() ? message.getSentMs() : 0,
         export.getLostTimes().isEmpty()

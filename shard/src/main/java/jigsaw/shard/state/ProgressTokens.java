@@ -4,7 +4,6 @@ import java.util.List;
 import jigsaw.control.Start;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.host.Loop;
 import jigsaw.host.Peers;
 import jigsaw.wire.HistoryStamp;
@@ -33,10 +32,8 @@ public final class ProgressTokens {
   /** Passes a progress token, whose seal has been checked, to the members of its shard. */
   public static void show(
       HistoryStamp progressToken, int shard, List<Integer> members, Peers peers) {
-    if (FormatChange.LOST_HISTORY.isInUse()) {
-      byte[] message = progressToken.write(new ByteWriter()).toBytes();
-      members.forEach(node -> peers.send(node, topic(shard), message));
-    }
+    byte[] message = progressToken.write(new ByteWriter()).toBytes();
+    members.forEach(node -> peers.send(node, topic(shard), message));
   }
 
   private static String topic(int shard) {

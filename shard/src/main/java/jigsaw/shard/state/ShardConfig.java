@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.delta.MissionDelta;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
@@ -48,9 +47,7 @@ public record ShardConfig(
             .setInDoubt(inDoubt)
             .setHalted(halted)
             .putAllShownUntilMs(shownUntilMs);
-    if (FormatChange.LOST_HISTORY.isInUse()) {
-      stored.putAllOthersLostUntilMs(othersLostUntilMs);
-    }
+    stored.putAllOthersLostUntilMs(othersLostUntilMs);
     if (heldFromMs != Mission.NO_END) {
       stored.setHeldFromMs(heldFromMs);
     }

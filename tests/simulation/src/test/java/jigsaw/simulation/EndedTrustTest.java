@@ -6,10 +6,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import jigsaw.api.configuration.AuditEntry;
 import jigsaw.api.configuration.Configuration;
-import jigsaw.api.configuration.FormatSetting;
 import jigsaw.client.folder.OperatorTokens;
 import jigsaw.control.admin.Administration;
-import jigsaw.control.admin.Outcome;
 import jigsaw.control.placement.NodeChanges;
 import jigsaw.control.placement.Restores;
 import jigsaw.control.placement.Succession;
@@ -62,7 +60,7 @@ class EndedTrustTest {
   }
 
   @Test
-  void nodesThatMissedTheFinalizingKeepItUntilTheNewEpochCanTakeIt() {
+  void nodesThatWereNeverFinalizedHandItOverToo() {
     ThreeRegions regions = ThreeRegions.unfinalized();
     regions.awaitMirrored("west");
     regions.order("west", adding("ada", "ada"));
@@ -73,12 +71,6 @@ class EndedTrustTest {
     regions.order("west", Restores.resume());
     regions.world.network().heal();
     regions.world.runFor(50_000);
-    assertThat(regions.configuration("west").audit())
-        .flatMap(AuditEntry::changes)
-        .doesNotContain(NOTHING_LEFT);
-
-    regions.order("west", (now, _) -> new Outcome(FormatSetting.forNewCluster(now), List.of()));
-    regions.world.runFor(35_000);
 
     Configuration west = regions.configuration("west");
     assertThat(new People(west.settings()).allConfirmed().withToken("ada")).isEmpty();

@@ -12,8 +12,9 @@ import jigsaw.core.bytes.Release;
 import jigsaw.host.sim.World;
 import org.junit.jupiter.api.Test;
 
-/** A node with no mark on its disk learns from the control group that its program is too old. */
+/** Programs that do not read each other's formats never run together. */
 class LaterFormatTest {
+  /** A node with no mark on its disk learns from the control group that its program is too old. */
   @Test
   void itStopsWithoutTakingUpThatConfiguration() {
     Stage stage = Stage.of(new World(1), FoundBugsTest.fourNodes());
@@ -35,5 +36,25 @@ class LaterFormatTest {
     assertThat(controls)
         .anyMatch(control -> control.misfit().getNow("").contains("finalized at format " + later))
         .allMatch(control -> FormatSetting.of(control.current()) < later);
+  }
+
+  @Test
+  void aNodeStopsBesideOneThatCannotReadWhatItWrites() {
+    ThreeRegions regions = ThreeRegions.unfinalized();
+    regions.world.runFor(5000);
+    assertThat(regions.node("n1").control().misfit()).isNotDone();
+
+    Release old = new Release("0.6.0", Release.BASE_FORMAT);
+    Release present = new Release(Release.NAME, Release.current().newestFormat());
+    regions.world.runProgramsBy(
+        (host, code) -> (host.machine().node() == 1 ? old : present).run(code));
+    regions.machine("n2").crash();
+    regions.machine("n2").disk().wipe();
+    regions.machine("n2").restart();
+    regions.machine("n1").restart();
+    regions.world.runFor(10_000);
+
+    assertThat(regions.node("n1").control().misfit().getNow(""))
+        .contains("n2 still runs release 0.6.0");
   }
 }

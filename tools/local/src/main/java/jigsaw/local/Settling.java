@@ -169,12 +169,7 @@ public final class Settling {
   }
 
   private JsonNode readiness(int node) throws IOException {
-    try {
-      return client.documentOf(node, "ready", "whole", Boolean.toString(whole));
-    } catch (RefusedException _) {
-      // Release 0.6.0 takes no parameter.
-      return client.documentOf(node, "ready");
-    }
+    return client.documentOf(node, "ready", "whole", Boolean.toString(whole));
   }
 
   /** It may be dead, and then holds up nothing. */

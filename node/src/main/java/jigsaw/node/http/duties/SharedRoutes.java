@@ -7,9 +7,7 @@ import java.util.function.Supplier;
 import jigsaw.api.configuration.Order;
 import jigsaw.client.folder.OperatorTokens;
 import jigsaw.control.admin.Administration;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.files.text.Json;
-import jigsaw.node.http.request.ApiException;
 import jigsaw.node.http.request.Derived;
 import jigsaw.node.http.request.Gateway;
 import jigsaw.node.http.request.Parameters;
@@ -42,7 +40,6 @@ final class SharedRoutes {
   private Optional<Map<String, String>> toLend() {
     return Optional.of(own.get())
         .filter(routes -> !routes.settings().isEmpty() || routes.history() != 0)
-        .filter(_ -> FormatChange.REGIONAL_ALERTS.isInUse())
         .map(LentRoutes::settings);
   }
 
@@ -56,9 +53,6 @@ final class SharedRoutes {
   }
 
   private ObjectNode keep(LentRoutes told) {
-    if (!FormatChange.REGIONAL_ALERTS.isInUse()) {
-      throw ApiException.unavailable("this region has not been finalized");
-    }
     if (told.isNewsTo(administration.current())) {
       Order order =
           new Order(

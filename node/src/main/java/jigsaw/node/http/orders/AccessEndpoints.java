@@ -159,9 +159,8 @@ public final class AccessEndpoints {
         person -> Rights.require(giver.holdsAllOf(person), giver, "confirm " + person.name()));
   }
 
-  /** A node of 0.6.0 does not pass on a grant's giver, who holds at least what is granted. */
   private static Consumer<Person> mayRemove(JsonNode body) {
-    Person giver = personIn(body.has("giver") ? body.path("giver") : body);
+    Person giver = personIn(body.path("giver"));
     return person -> Rights.require(giver.holdsAllOf(person), giver, "remove " + person.name());
   }
 

@@ -21,7 +21,6 @@ import jigsaw.api.proto.RegionMessages;
 import jigsaw.control.orders.MissionChanges;
 import jigsaw.control.orders.StandDownOrders;
 import jigsaw.control.region.RegionCalls;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.files.text.Json;
 import jigsaw.node.http.request.ApiException;
 import jigsaw.regions.orders.PermitEndings;
@@ -283,9 +282,7 @@ final class OrderRound {
   /** The regions that are {@code away} may carry it out when it is given again. */
   private ObjectNode carryOut(Map<String, RoutedOrder> orders, List<String> away) {
     RoutedOrder.Builder common = RoutedOrder.newBuilder();
-    if (FormatChange.ORDER_PARTIES.isInUse()) {
-      common.addAllParties(new TreeSet<>(orders.keySet())).addAllParties(away);
-    }
+    common.addAllParties(new TreeSet<>(orders.keySet())).addAllParties(away);
     return merged(send(orders, common.build()));
   }
 

@@ -3,7 +3,6 @@ package jigsaw.node.http.orders;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import jigsaw.control.admin.Administration;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.node.http.request.ApiException;
 import jigsaw.node.http.request.Tokens;
 import jigsaw.operator.access.People;
@@ -23,9 +22,7 @@ final class OrderWarrant {
 
   static void write(Context request, ObjectNode body) {
     body.put(FIELD, Tokens.grantsOf(request).warrant().text());
-    if (FormatChange.AUDITED_ACCOUNTS.isInUse()) {
-      Tokens.accountOf(request).ifPresent(account -> body.put(ACCOUNT, account));
-    }
+    Tokens.accountOf(request).ifPresent(account -> body.put(ACCOUNT, account));
   }
 
   static Warrant in(JsonNode body) {

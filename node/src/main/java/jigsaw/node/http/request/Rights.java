@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import jigsaw.core.bytes.Release;
 import jigsaw.core.region.MissionFork;
 import jigsaw.core.region.RosterRegion;
 import jigsaw.core.spec.Mission;
@@ -245,15 +244,6 @@ public final class Rights {
       List<String> agents = agentsIn(body);
       require(!agents.isEmpty() || body.has("squad"), caller, "give that order for all agents");
       agents.forEach(name -> requireAgent(caller, name, known));
-      // Until finalizing, the squad's home may run 0.6.0, which leaves this check to the first
-      // node.
-      if (body.has("squad") && Release.current().formatInUse() == Release.BASE_FORMAT) {
-        String squad = JsonFields.text(body, "squad");
-        require(
-            homesOf(caller, known).anyMatch(slice -> ownsSquad(caller, slice.mission(), squad)),
-            caller,
-            "change all of " + squad);
-      }
     }
   }
 
@@ -278,15 +268,6 @@ public final class Rights {
 
   private static boolean owns(Person caller, Mission mission, int agent) {
     return Unicode.contains(caller.regions(), mission.agents().get(agent).region());
-  }
-
-  private static boolean ownsSquad(Person caller, Mission mission, String squad) {
-    int[] members =
-        IntStream.range(0, mission.agents().size())
-            .filter(agent -> Unicode.same(mission.agents().get(agent).squad(), squad))
-            .toArray();
-    return members.length > 0
-        && IntStream.of(members).allMatch(agent -> owns(caller, mission, agent));
   }
 
   public static void writeConfinement(Person giver, ObjectNode body) {

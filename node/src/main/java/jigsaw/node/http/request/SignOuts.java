@@ -25,7 +25,6 @@ import jigsaw.client.ClusterClient;
 import jigsaw.client.RefusedException;
 import jigsaw.client.folder.OperatorTokens;
 import jigsaw.control.region.RegionAwayException;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.files.text.Json;
 import jigsaw.wire.Placement;
 
@@ -192,9 +191,7 @@ public final class SignOuts {
         Tokens.isSignedOn(request)
             ? signedOnUser(Tokens.callerOf(request).name(), request)
             : OperatorTokens.sha256(request.header("Authorization") + browser);
-    return FormatChange.BROWSER_SIGN_OUTS.isInUse()
-        ? OperatorTokens.sha256(browser) + "." + holder
-        : holder;
+    return OperatorTokens.sha256(browser) + "." + holder;
   }
 
   private static List<String> marksOf(String user) {

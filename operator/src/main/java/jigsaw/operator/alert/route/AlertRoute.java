@@ -9,7 +9,6 @@ import jigsaw.api.configuration.Configuration;
 import jigsaw.api.configuration.RefusedChangeException;
 import jigsaw.control.admin.Administration;
 import jigsaw.control.admin.Outcome;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
@@ -230,7 +229,7 @@ public record AlertRoute(
 
   String text() {
     ObjectNode json = Json.MAPPER.valueToTree(this);
-    if (sight.regions().isEmpty() || !FormatChange.CONFINED_ROUTES.isInUse()) {
+    if (sight.regions().isEmpty()) {
       json.remove("sight");
     }
     return Json.MAPPER.writeValueAsString(json);

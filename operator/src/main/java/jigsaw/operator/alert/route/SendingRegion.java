@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import jigsaw.api.configuration.Configuration;
 import jigsaw.control.placement.RegionSplit;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.operator.incident.NewsId;
 
 /**
@@ -25,10 +24,7 @@ public record SendingRegion(
     Map<String, String> homes = LentRoutes.homesOfRegions(now);
     homes.putAll(now.mission().homes().ofRegion());
     return new SendingRegion(
-        now.region(),
-        !now.region().isEmpty() && FormatChange.REGIONAL_ALERTS.isInUse(),
-        RegionSplit.foundedMs(now),
-        homes);
+        now.region(), !now.region().isEmpty(), RegionSplit.foundedMs(now), homes);
   }
 
   public String signed(String id) {

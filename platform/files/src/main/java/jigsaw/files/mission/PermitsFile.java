@@ -196,11 +196,7 @@ public final class PermitsFile {
     List<List<String>> table = new ArrayList<>();
     for (Row row : rowsOf(mission.rules())) {
       Permit permit = row.permit;
-      // A node of 0.6.0 would misread a name that is not plain. Under 'agents' it refuses it.
-      List<String> listed =
-          permit.agents().stream()
-              .filter(name -> holders.hasOneMeaning(name) || !Permit.isPlain(name))
-              .toList();
+      List<String> listed = permit.agents().stream().filter(holders::hasOneMeaning).toList();
       List<String> elsewhere =
           permit.agents().stream().filter(name -> !holders.hasOneMeaning(name)).toList();
       table.add(

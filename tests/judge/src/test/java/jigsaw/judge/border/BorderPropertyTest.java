@@ -13,7 +13,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import jigsaw.core.bytes.Release;
 import jigsaw.core.log.DigestChain;
 import jigsaw.core.log.Event;
 import jigsaw.core.region.MissionSplit;
@@ -54,21 +53,6 @@ class BorderPropertyTest {
     assertThat(EnginePropertyTest.forEachSeed(SEEDS, random -> play(random, true, false)))
         .contains("CLEAR COMPLETE", "VIOLATION COMPLETE", "UNKNOWN LOST")
         .contains("joint 0", "joint 1", "joint 2", "proxy 0", "proxy 1", "proxy 2", "backlog");
-  }
-
-  @Test
-  void andSoTheyDoOnceTheClusterIsFinalized() {
-    Release release = new Release("test", 3);
-    release.use(3);
-    assertThat(
-            EnginePropertyTest.forEachSeed(
-                SEEDS,
-                random -> {
-                  List<String> outcomes = new ArrayList<>();
-                  release.run(() -> play(random, true, false).forEach(outcomes::add));
-                  return outcomes.stream();
-                }))
-        .contains("CLEAR COMPLETE", "UNKNOWN LOST", "joint 1");
   }
 
   @Test

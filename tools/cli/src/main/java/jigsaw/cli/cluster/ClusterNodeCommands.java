@@ -151,7 +151,6 @@ final class ClusterNodeCommands {
       ObjectNode entry = order.sendWithTokens("node-revoke", fields, admin, folder.readToken());
       if (!order.dryRun()) {
         folder.catchUp(entry.path("revision").asLong());
-        String toDo = NamedTokens.endWith(entry, order);
         System.err.printf(
             "%s is shut out. Its read-only token ends in %d s, when Prometheus has dropped it; if"
                 + " this command stops sooner, run 'jigsaw key renew-tokens'.%n",
@@ -167,9 +166,9 @@ final class ClusterNodeCommands {
               1. Point no browser at it again, and give Prometheus the new prometheus-targets.json.
               2. Then hand out the new secrets/read.token and secrets/admin.token.
               3. Change each route's address or key at its receiver, and 'jigsaw alerts add' it again.
-              4. Named tokens have ended. %s
+              4. Named tokens have ended. 'jigsaw access add' each name of 'jigsaw access list' again.
             """,
-            name, toDo);
+            name);
         order.requireEverywhere(renewal);
       }
       return 0;

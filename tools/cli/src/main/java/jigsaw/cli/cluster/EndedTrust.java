@@ -38,7 +38,7 @@ final class EndedTrust {
     }
   }
 
-  /** Nodes of 0.6.0 lack these orders, and a confined admin may not give them. */
+  /** A confined admin may not give these orders. */
   private static void send(OrderOptions order, String action, ObjectNode fields) {
     try {
       var _ = order.sendUnlessIdle(action, fields, _ -> {});

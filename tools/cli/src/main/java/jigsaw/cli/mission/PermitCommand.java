@@ -20,7 +20,6 @@ import jigsaw.client.NewRegions;
 import jigsaw.client.RefusedException;
 import jigsaw.client.UnreachableException;
 import jigsaw.client.admin.WholeMission;
-import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.change.MissionItems;
 import jigsaw.core.change.MissionPatch;
 import jigsaw.core.spec.Mission;
@@ -229,30 +228,28 @@ public final class PermitCommand {
       if (homes.stream().noneMatch(End::mayHavePlans) && !isConfined(order.folder())) {
         return false;
       }
-      String obstacle = "that needs 'jigsaw cluster finalize'";
-      // A confined name may not be told a region's format, and then only a try will show it.
-      List<JsonNode> formats =
-          homes.stream().map(home -> home.document("node").path("format")).toList();
-      int needed = FormatChange.NAMED_PERMIT_ENDS.format();
-      if (formats.stream().allMatch(format -> format.asInt(needed) >= needed)) {
-        ObjectNode fields = Json.MAPPER.createObjectNode().put("ends_permit", name);
-        if (asOf != null) {
-          fields.put("from", order.time("--as-of", asOf));
-        }
-        try {
-          answers.add(order.sendAndKeep("mission-apply", fields));
-          return true;
-        } catch (RefusedException refused) {
-          if (!refused.isOfRights() && formats.stream().allMatch(JsonNode::isNumber)) {
-            throw refused;
-          }
-          obstacle = String.valueOf(refused.getMessage());
-        }
+      ObjectNode fields = Json.MAPPER.createObjectNode().put("ends_permit", name);
+      if (asOf != null) {
+        fields.put("from", order.time("--as-of", asOf));
       }
-      System.err.println(
-          Output.printable(
-              "note: this does not end it at a place that only a plan gives it at: " + obstacle));
-      return false;
+      try {
+        answers.add(order.sendAndKeep("mission-apply", fields));
+        return true;
+      } catch (RefusedException refused) {
+        if (!refused.isOfRights() && homes.stream().allMatch(End::isWhollyVisible)) {
+          throw refused;
+        }
+        System.err.println(
+            Output.printable(
+                "note: this does not end it at a place that only a plan gives it at: "
+                    + refused.getMessage()));
+        return false;
+      }
+    }
+
+    /** A confined name is not told the format of nodes that also serve other regions. */
+    private static boolean isWhollyVisible(ClusterClient home) {
+      return home.document("node").path("format").isNumber();
     }
 
     private static boolean mayHavePlans(ClusterClient home) {

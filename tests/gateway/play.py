@@ -104,8 +104,8 @@ def strike(starts_ms: int, broker: Broker, gateway: Program, cluster: Cluster) -
         step()
 
 
-def cpu_seconds(program: Program) -> float:
-    fields = Path(f"/proc/{program.process.pid}/stat").read_text().rsplit(")", 1)[1].split()
+def cpu_seconds(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
@@ -221,21 +221,23 @@ def main() -> int:
         if options.faults:
             faults = (starts_ms, broker, gateway, cluster)
             threading.Thread(target=strike, args=faults, daemon=True).start()
+        nodes = [cluster.pid_of(name) for name in ("n1", "n2", "n3")]
+        # Faults replace the processes, so their CPU is counted only without.
+        pids = [] if options.faults else [gateway.process.pid, broker.process.pid, *nodes]
         used: list[float] = []
-        timer = threading.Timer(
-            (starts_ms - now_ms()) / 1000, lambda: used.extend(map(cpu_seconds, (gateway, broker))),
-        )
-        timer.start()
+        threading.Timer(
+            (starts_ms - now_ms()) / 1000, lambda: used.extend(map(cpu_seconds, pids))
+        ).start()
         robots = [robot for pair in pairs for robot in pair.robots]
         ends_ms = starts_ms + windows * WINDOW_MS
         # A robot whose messages are delayed needs this long to deliver its last.
         publish(
             robots, options.rate, ends_ms + (14_000 if options.faults else 1000), options.faults
         )
-        cores, broker_cores = (
-            (cpu_seconds(program) - before) * 1000 / (now_ms() - starts_ms)
-            for program, before in zip((gateway, broker), used, strict=True)
-        )
+        cores = [
+            (cpu_seconds(pid) - before) * 1000 / (now_ms() - starts_ms)
+            for pid, before in zip(pids, used, strict=True)
+        ]
         time.sleep(6)
         shown = feed.records()
         wrong, tally = judge(pairs, final_answers(cluster, starts_ms), shown, starts_ms, windows)
@@ -247,8 +249,8 @@ def main() -> int:
         if not waits:
             wrong.append("the feed showed no Violation")
         elif not options.faults:
-            print(f"gateway: {cores:.2f} cores, {peak_mib(gateway)} MiB at most")
-            print(f"broker: {broker_cores:.2f} of its one core")
+            print(f"gateway: {cores[0]:.2f} cores, {peak_mib(gateway)} MiB at most")
+            print(f"broker: {cores[1]:.2f} of its one core; nodes: {sum(cores[2:]):.2f} cores")
             print(
                 f"from publishing to the operator, {len(waits)} breaches:"
                 f" median {waits[len(waits) // 2]:.1f} ms,"

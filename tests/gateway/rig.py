@@ -103,12 +103,14 @@ class Cluster:
         subprocess.run([JIGSAW, "cluster", "down", self.path], capture_output=True)
 
     def kill_node(self, name: str) -> None:
+        os.kill(self.pid_of(name), signal.SIGKILL)
+
+    def pid_of(self, name: str) -> int:
         folder = str(self.path / "nodes" / name).encode()
         for process in Path("/proc").glob("[0-9]*"):
             try:
                 if folder in (process / "cmdline").read_bytes().split(b"\0"):
-                    os.kill(int(process.name), signal.SIGKILL)
-                    return
+                    return int(process.name)
             except OSError:
                 continue
         raise AssertionError(f"{name} is not running")

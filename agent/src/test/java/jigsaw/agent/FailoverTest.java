@@ -1,5 +1,6 @@
 package jigsaw.agent;
 
+import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -120,6 +121,56 @@ class FailoverTest {
         .hasSize(3)
         .allMatch(arrival -> arrival.atMs() - crowded.timeMs() < 50);
     assertThat(squad.links).hasSize(2);
+  }
+
+  @Test
+  void whatADeadNodeOwedGoesWithTheNextFrameIfItProvesNothing() {
+    long owed = killHomeWhileItOwes(rig::step);
+    rig.idle(300);
+    assertThat(squad.arrivalsOf(owed)).hasSize(1);
+
+    long next = rig.cross().seq();
+    rig.idle(20);
+    assertThat(squad.arrivalsOf(owed).getLast()).isEqualTo(squad.arrivalOf(next));
+  }
+
+  @Test
+  void withNoNextFrameItGoesWithinASecond() {
+    long owed = killHomeWhileItOwes(rig::step);
+    rig.idle(1100);
+
+    assertThat(rig.acknowledged.contains(owed)).isTrue();
+  }
+
+  @Test
+  void aStayThatNobodyHasAskedForGoesSoonAndIsNotUrgent() {
+    rig.inCell = true;
+    long owed = killHomeWhileItOwes(rig::step);
+    rig.idle(50);
+
+    assertThat(squad.arrivalsOf(owed))
+        .map(arrival -> arrival.node() + " " + arrival.frame().urgent())
+        .containsExactly("0 false", "1 false");
+  }
+
+  @Test
+  void anUrgentEventThatADeadNodeOwedGoesAtOnce() {
+    long owed = killHomeWhileItOwes(rig::cross);
+    rig.idle(15);
+
+    assertThat(squad.arrivalsOf(owed))
+        .map(arrival -> arrival.node() + " " + arrival.frame().urgent())
+        .containsExactly("0 true", "1 true");
+  }
+
+  private long killHomeWhileItOwes(Supplier<Event> record) {
+    rig.work(4500);
+    rig.idle(1200);
+    squad.withholding.add(0);
+    long seq = record.get().seq();
+    rig.world.runUntil(() -> !squad.arrivalsOf(seq).isEmpty(), 1000);
+    rig.world.machine(0).kill();
+    return seq;
   }
 
   @Test

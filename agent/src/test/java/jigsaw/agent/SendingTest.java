@@ -288,6 +288,24 @@ class SendingTest {
     assertThat(rig.agent().allAnswered()).isTrue();
   }
 
+  /** Seed 22000300068. */
+  @Test
+  void aShortBacklogDoesNotStayWithAReplicaThatIsLateWithIt() {
+    rig.work(3000);
+    rig.idle(2000);
+    rig.robot.radio().jam();
+    rig.robot.radio().reset();
+    long seq = rig.step().seq();
+    rig.idle(8000);
+    squad.withholding.add(0);
+    rig.robot.radio().up();
+    rig.idle(10_000);
+
+    List<Arrival> arrivals = squad.arrivalsOf(seq);
+    assertThat(arrivals).extracting(Arrival::node).containsExactly(0, 1);
+    assertThat(arrivals.getLast().atMs() - arrivals.getFirst().atMs()).isLessThan(2500);
+  }
+
   @Test
   void whatLiveWindowsLookBackOnGoesBeforeTheOlderBacklog() {
     rig.robot.radio().jam();

@@ -70,7 +70,8 @@ class StallTest {
     rig.robot.radio().jam();
     rig.robot.radio().reset();
     rig.work(5000);
-    rig.idle(5000);
+    // A younger backlog of this size would go as live items, and not as replay.
+    rig.idle(35_000);
     squad.withholding.add(0);
     rig.robot.radio().up();
     rig.world.runUntil(() -> !squad.arrivalsOf(rig.recorded.getLast().seq()).isEmpty(), 3000);

@@ -61,6 +61,11 @@ final class FrameRouter {
   private long routineSentMs = -FailureDetector.NEVER;
   private boolean hinted;
 
+  /** What a broken link has left unanswered, while that waits for the agent's next frame. */
+  private EntryRanges putOff = EntryRanges.none();
+
+  private long putOffUntilMs = Long.MIN_VALUE;
+
   /** {@code alarm} is set for when a link that was used may become overdue. */
   FrameRouter(
       ReplicaLinks links, SpooledLog log, Backlog backlog, EntryRanges unanswered, Alarm alarm) {
@@ -82,12 +87,53 @@ final class FrameRouter {
     if (active == null) {
       return;
     }
+    if (live && !putOff.isEmpty()) {
+      // Only consecutive events prove a stay, so the earlier ones go first.
+      items.addAll(takePutOff());
+    }
     if (live && urgent) {
       sendUrgent(active, items, nowMs);
     } else {
       transmit(active, items, live ? Lane.LIVE : Lane.REPLAY, false, nowMs);
       noteRoutine(active, live ? items : null, nowMs);
     }
+  }
+
+  /**
+   * An open link has ended, and its items are back in the backlog. If its node was keeping up, the
+   * other replicas have nearly all of them, since only their acknowledgement was being held. A
+   * third of a fleet that sent them again at once would delay the frames that do matter. So unless
+   * they are urgent or asked for, they go with the next frame, and pieces within a tick.
+   */
+  void onLost(ReplicaLink link, EntryRanges requeued, long nowMs) {
+    EntryRanges _ = takePutOff();
+    ReplicaLink next = links.standby();
+    if (link.health() == Health.GOOD
+        && !link.owesReplay()
+        && next != null
+        && next.health() == Health.GOOD
+        && !hinted
+        && !backlog.hasUrgent()
+        && !requeued.isEmpty()
+        && requeued.containsAll(backlog.waiting)) {
+      putOff = requeued;
+      putOffUntilMs = nowMs + (backlog.hasPieces() ? Timings.STRIPE_TICK_MS : Timings.ACK_HOLD_MS);
+    }
+  }
+
+  /** Sends what {@link #onLost} has put off if that is due, and returns when the backlog may go. */
+  long resendIfDue(ReplicaLink active, long nowMs) {
+    if (!putOff.isEmpty() && nowMs >= putOffUntilMs) {
+      transmit(active, takePutOff(), Lane.LIVE, hinted, nowMs);
+    }
+    return putOffUntilMs;
+  }
+
+  private EntryRanges takePutOff() {
+    EntryRanges items = putOff.sharedWith(backlog.waiting);
+    putOff = EntryRanges.none();
+    putOffUntilMs = Long.MIN_VALUE;
+    return items;
   }
 
   boolean isOnLongLink() {
@@ -233,6 +279,9 @@ final class FrameRouter {
       EntryRanges all = backlog.waiting.sharedWith(unanswered);
       // Its pieces are late already. But urgent frames gain nothing at a node that is behind.
       boolean urgent = backlog.hasUrgent() || (backlog.hasPieces() && link.detector.lagMs() == 0);
+      // Like all live items, these are copied to a healthier link if this one is late with them.
+      ageLive(nowMs);
+      newerLive.addAll(all);
       transmit(link, all, Lane.LIVE, urgent, nowMs);
     }
   }

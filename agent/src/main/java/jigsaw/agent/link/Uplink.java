@@ -319,7 +319,11 @@ public final class Uplink {
     links.choose(nowMs);
     router.choosePolling(nowMs);
     ReplicaLink active = links.active();
-    boolean sends = !withholding && nowMs >= heldUntilMs;
+    long sendFromMs = heldUntilMs;
+    if (active != null && !withholding && nowMs >= sendFromMs) {
+      sendFromMs = router.resendIfDue(active, nowMs);
+    }
+    boolean sends = !withholding && nowMs >= sendFromMs;
     if (active != null && sends && active.health().answers() && hasBacklog()) {
       router.sendIfShort(active, presentMs.getAsLong(), windowMs, nowMs);
     }
@@ -331,7 +335,7 @@ public final class Uplink {
     }
     followHints();
     followEase();
-    long nextMs = Math.min(links.tend(nowMs), nowMs < heldUntilMs ? heldUntilMs : Long.MAX_VALUE);
+    long nextMs = Math.min(links.tend(nowMs), nowMs < sendFromMs ? sendFromMs : Long.MAX_VALUE);
     if (active != null && hasBacklog() && active.gate.holding()) {
       nextMs = Math.min(nextMs, nowMs + GATE_POLL_MS);
     }
@@ -372,10 +376,11 @@ public final class Uplink {
   }
 
   /** Puts those of the items back in the backlog that are unanswered, and that no open link has. */
-  private void requeue(EntryRanges items) {
+  private EntryRanges requeue(EntryRanges items) {
     EntryRanges lost = items.sharedWith(unanswered);
     links.open().forEach(link -> lost.removeAll(link.outstanding));
     backlog.waiting.addAll(lost);
+    return lost;
   }
 
   private void fetch(RangeSet events) {
@@ -466,7 +471,7 @@ public final class Uplink {
 
     @Override
     public void lost(ReplicaLink link) {
-      requeue(link.outstanding);
+      router.onLost(link, requeue(link.outstanding), Alarm.nowMs(loop));
       if (link.wasWelcomed()) {
         listener.relinked();
       }

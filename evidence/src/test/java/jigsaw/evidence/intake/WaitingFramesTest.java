@@ -13,7 +13,6 @@ import jigsaw.core.log.EventBatch;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.Lane;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WaitingFramesTest {
   private static final long RECENT_FROM_MS = 1_000_000;
@@ -55,9 +54,6 @@ class WaitingFramesTest {
 
   /** A node has 2,000 of the standard fleet, and 5 s of their 20 events a second are 200,000. */
   @Test
-  @ExpectedToFail(
-      value = "a small emission waits its turn among the fleet's backlog",
-      withExceptions = AssertionError.class)
   void afterAllNodesRestartUnderFiveSecondsOfLoadAreAheadOfAPieceThatHasArrived() {
     assertThat(eventsAheadAfterAnOutage(false)).isLessThan(200_000);
   }

@@ -106,6 +106,32 @@ class RepairTest {
   }
 
   @Test
+  void aReplicaThatFoldsTakesStoredBlocksToo() {
+    EventBatch month = TestCluster.positions(0, 1, 400_000);
+    long before = cluster.counter(0, Counters.Name.BYTES_TO_PEERS);
+    cluster.store(0, month);
+    long oneCopyBytes = (cluster.counter(0, Counters.Name.BYTES_TO_PEERS) - before) / 2;
+    world.runFor(6000);
+    cluster.node(0).restart();
+    cluster.node(1).restart();
+    world.network().dropIf((_, to, topic, _) -> to == 2 && topic.startsWith("squad-bulk"));
+    cluster.emptyDisks(2);
+    world.runFor(6000);
+    cluster.node(0).crash();
+    world.network().cut(1, TestCluster.SHARD_MEMBERS.getFirst());
+    cluster.connect(1, 1).sendUrgent(cluster.emission(1, 1, 1));
+    cluster.await(() -> cluster.counter(2, Counters.Name.TAKEOVERS) > 0, 3000);
+    world.runFor(200);
+
+    long sentBefore = cluster.counter(1, Counters.Name.BYTES_TO_PEERS);
+    world.network().dropIf((_, _, _, _) -> false);
+    cluster.await(() -> cluster.counter(2, Counters.Name.EVENTS_REPAIRED) >= 400_000, 5000);
+
+    assertThat(cluster.counter(1, Counters.Name.BYTES_TO_PEERS) - sentBefore)
+        .isLessThan(oneCopyBytes / 2);
+  }
+
+  @Test
   void aLostAnswerIsAskedForAgain() {
     cluster.store(0, log);
     world.network().dropIf((_, to, topic, _) -> to == 2 && topic.startsWith("squad-bulk"));

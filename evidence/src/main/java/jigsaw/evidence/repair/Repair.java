@@ -175,7 +175,7 @@ public final class Repair {
         continue;
       }
       Target target = new Target(peer, priority);
-      Draft key = new Draft(target, priority == Priority.BULK && copy.takesBlocks(agent));
+      Draft key = new Draft(target, priority == Priority.BULK && wantsBlocks(agent, overdue));
       if ((!drafts.containsKey(key) && !hasRoom(key)) || isAsked(target, agent)) {
         mustWait = true;
         continue;
@@ -197,6 +197,12 @@ public final class Repair {
       }
     }
     return !mustWait;
+  }
+
+  /** Blocks come newest first, which does not suit a fold that waits for the oldest event. */
+  private boolean wantsBlocks(AgentReplica agent, EntryRanges overdue) {
+    long oldest = overdue.events().nextPresent(0);
+    return copy.takesBlocks(agent) && !LocalCopy.isAwaitedByFold(agent, oldest, oldest);
   }
 
   private boolean hasRoom(Draft draft) {

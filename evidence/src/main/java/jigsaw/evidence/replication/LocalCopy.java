@@ -1,5 +1,6 @@
 package jigsaw.evidence.replication;
 
+import jigsaw.summary.SquadFold;
 import jigsaw.core.log.LogKind;
 import jigsaw.core.log.RangeSet;
 import jigsaw.evidence.context.Counters;
@@ -173,11 +174,15 @@ public final class LocalCopy {
             || !logs.held(agent.index, LogKind.EVENTS).contains(before));
   }
 
-  /**
-   * Whether the agent's evidence may stay packed. A fold, or a second account, needs each event.
-   */
+  /** Whether the agent's evidence may be stored as it was packed. Two accounts are compared. */
   public boolean takesBlocks(AgentReplica agent) {
-    return agent.squad.fold() == null && !agent.isContested() && !agent.squad.isDropped();
+    return !agent.isContested() && !agent.squad.isDropped();
+  }
+
+  /** Whether a fold here lacks some of these events. One that began from a snapshot lacks few. */
+  public static boolean isAwaitedByFold(AgentReplica agent, long first, long last) {
+    SquadFold fold = agent.squad.fold();
+    return fold != null && !fold.foldedEvents(agent.index).containsAll(first, last);
   }
 
   /**
@@ -186,7 +191,11 @@ public final class LocalCopy {
    * @return false if it must be settled batch by batch instead
    */
   public boolean settleBlock(AgentReplica agent, ShippedBlock block, Peer sender) {
-    if (!takesBlocks(agent)) {
+    boolean isForFold =
+        block.log() == LogKind.EVENTS
+            ? isAwaitedByFold(agent, block.first(), block.last())
+            : agent.squad.fold() != null;
+    if (isForFold || !takesBlocks(agent)) {
       return false;
     }
     stripe.count(Counters.Name.EVENTS_DURABLE, block.log() == LogKind.EVENTS ? block.count() : 0);

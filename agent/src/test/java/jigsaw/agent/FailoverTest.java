@@ -1,9 +1,9 @@
 package jigsaw.agent;
 
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import jigsaw.agent.FakeSquad.Arrival;
 import jigsaw.core.log.Event;

@@ -69,6 +69,14 @@ class HeldAcknowledgementTest {
   }
 
   @Test
+  void aPeerWhoseProcessHasDiedIsNotNamedSinceItsAgentsKnow() {
+    TestLink standby = settled(1);
+    cluster.node(0).kill();
+    world.runFor(2000);
+    assertThat(standby.nudges).isEmpty();
+  }
+
+  @Test
   void aPeerThatStallsAsItReturnsIsNotNamedAgainUntilAgentsMayBeBack() {
     TestLink standby = settled(1);
     pauseFirstNode(3000);

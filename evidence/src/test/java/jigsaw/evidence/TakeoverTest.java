@@ -407,6 +407,34 @@ class TakeoverTest {
   }
 
   @Test
+  void aReplicaThatIsRefillingTakesNothingFromPeersThatAreSlowForAMoment() {
+    cluster.store(0, TestCluster.positions(0, 1, 30_000));
+    world.network().dropIf((_, to, topic, _) -> to == 2 && topic.startsWith("squad-bulk"));
+    cluster.emptyDisks(2);
+    world.runFor(SHIPPED_MS);
+    TestLink link = cluster.connect(1, 0);
+    cluster.node(0).disk().holdSyncs(300);
+    cluster.node(1).disk().holdSyncs(300);
+    link.sendUrgent(cluster.emission(1, 1, 1));
+    world.runFor(3000);
+
+    assertThat(cluster.counter(2, Counters.Name.TAKEOVERS)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 3000})
+  void theLastPartnersSlowDiskIsGivenASecond(int heldMs) {
+    cluster.node(2).crash();
+    world.runFor(SHIPPED_MS);
+    TestLink link = cluster.connect(0, 1);
+    cluster.node(0).disk().holdSyncs(heldMs);
+    link.sendUrgent(cluster.emission(0, 1, 1));
+    world.runFor(2000);
+
+    assertThat(cluster.counter(1, Counters.Name.TAKEOVERS) > 0).isEqualTo(heldMs > 1000);
+  }
+
+  @Test
   void aStandbyDoesNotTakeItsOwnPauseForThePrimarys() {
     world.runFor(3000);
     cluster.node(1).pause();

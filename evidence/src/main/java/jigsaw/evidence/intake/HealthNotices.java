@@ -100,8 +100,18 @@ final class HealthNotices {
     stripe.count(Counters.Name.SUSPICIONS, 1);
     for (SquadReplica squad : replicas.squads()) {
       if (squad.peers().contains(peer)) {
-        tell(squad, session -> session.nudgeIfStandby(peer.node, nowMs));
+        tell(squad, session -> nudge(session, peer, nowMs));
       }
+    }
+  }
+
+  /**
+   * A process that dies closes its agents' links too. Telling them all once more would take a tenth
+   * of this stripe's time, just when it takes over.
+   */
+  private static void nudge(Session session, Peer peer, long nowMs) {
+    if (!peer.isUnreachable()) {
+      session.nudgeIfStandby(peer.node, nowMs);
     }
   }
 

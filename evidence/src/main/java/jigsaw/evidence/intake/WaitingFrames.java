@@ -1,13 +1,13 @@
 package jigsaw.evidence.intake;
 
-import jigsaw.core.bytes.MalformedException;
-import jigsaw.core.log.EventReader;
-import jigsaw.core.log.EventType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToIntBiFunction;
+import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.log.EventReader;
+import jigsaw.core.log.EventType;
 import jigsaw.evidence.context.RankedQueue;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.Lane;

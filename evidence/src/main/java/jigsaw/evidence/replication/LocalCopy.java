@@ -1,6 +1,5 @@
 package jigsaw.evidence.replication;
 
-import jigsaw.summary.SquadFold;
 import jigsaw.core.log.LogKind;
 import jigsaw.core.log.RangeSet;
 import jigsaw.evidence.context.Counters;
@@ -15,6 +14,7 @@ import jigsaw.evidence.state.AgentReplica;
 import jigsaw.evidence.state.Replicas;
 import jigsaw.evidence.store.ShippedBlock;
 import jigsaw.evidence.store.format.EncodedBatch;
+import jigsaw.summary.SquadFold;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -56,12 +56,14 @@ public final class Folds {
 
   /**
    * Live Violations wait for a takeover, so it has slices of its own. In the {@link Scheduler} it
-   * would wait behind the notices to the failed node's agents.
+   * would wait behind the notices to the failed node's agents. An urgent batch needs about eight
+   * turns of two loops, and waits for a slice in each. So a slice lasts only as long as the loop
+   * has spent on other work since the last, and no longer than this.
    */
-  private static final long SLICE_NANOS = 5_000_000;
+  private static final long LONGEST_SLICE_NANOS = 2_000_000;
 
-  /** While a healthy peer still reports the squads, live work goes first. */
-  private static final long UNHURRIED_SLICE_NANOS = 300_000;
+  /** While a healthy peer still reports the squads, every slice is this short. */
+  private static final long SHORTEST_SLICE_NANOS = 300_000;
 
   /** How long the loop leaves to live work, or to the worker, if it is in no hurry to go on. */
   private static final long PAUSE_MICROS = 500;
@@ -105,6 +107,7 @@ public final class Folds {
   private boolean hurried;
 
   private boolean sliceQueued;
+  private long sliceEndedNanos;
   private long startingSinceMs;
   private long startingEvents;
   private final Coalesced coverAll;
@@ -200,7 +203,9 @@ public final class Folds {
 
   private void startSome() {
     long startNanos = stripe.loop().monotonicNanos();
-    long sliceNanos = hurried ? SLICE_NANOS : UNHURRIED_SLICE_NANOS;
+    long sliceNanos =
+        Math.clamp(
+            hurried ? startNanos - sliceEndedNanos : 0, SHORTEST_SLICE_NANOS, LONGEST_SLICE_NANOS);
     int events = 0;
     if (hurried && stripe.nowMs() - startingSinceMs >= SLOW_START_MS) {
       for (SquadReplica squad; (squad = starting.firstDecoded()) != null; ) {
@@ -216,6 +221,7 @@ public final class Folds {
       next = hasTime ? starting.poll(hurried) : null;
     }
     startingEvents += events;
+    sliceEndedNanos = stripe.loop().monotonicNanos();
     sliceQueued = !starting.isEmpty();
     if (sliceQueued) {
       stripe.loop().schedule(pauses ? PAUSE_MICROS : 1, this::startSome);

@@ -14,32 +14,9 @@ import org.jspecify.annotations.Nullable;
  * so is one whose trouble this stripe shares: taking over would add work and gain nothing.
  */
 final class PeerHealth {
-  static final long SLOW_SYNC_MS = 100;
-
-  /** On top of twice this stripe's own longest wait. No lag adds to it. */
-  private static final long SLOW_COMMIT_MS = 1500;
-
   private static final long PROBE_EVERY_MS = 250;
-
-  /** On top of twice the quickest peer's round trip. */
-  private static final long SLOW_ROUND_TRIP_MS = 1000;
-
   private static final long UNKNOWN_MS = Long.MAX_VALUE / 4;
-
-  /** However much this stripe is held up, a dead peer must be found out. */
-  private static final long MOST_ALLOWANCE_MS = 1000;
-
-  /** Where either stripe is far behind, a takeover would put it further behind. */
-  private static final long BEHIND_ALLOWANCE_MS = 2000;
-
-  /**
-   * Where this stripe is far behind, commits take seconds. The peer's lag says nothing here, since
-   * one that a shard cannot hear falls behind.
-   */
-  private static final long BEHIND_STALL_MS = 20_000;
-
-  /** How long a peer may take to make itself heard after this stripe has learned of it. */
-  private static final int INTRODUCTION_TICKS = 120;
+  private static final long INTRODUCTION_TICKS = Timings.INTRODUCTION_MS / Timings.STRIPE_TICK_MS;
 
   /** A shard that the peer cannot get a report committed at. */
   private static final class Stall {
@@ -50,6 +27,12 @@ final class PeerHealth {
 
     Stall(long heardMs) {
       this.heardMs = heardMs;
+    }
+
+    void follow(ReportStream own, long nowMs) {
+      if (own.hasCommittedSentFrom(heardMs)) {
+        overtakenMs = Math.min(overtakenMs, nowMs);
+      }
     }
 
     /** A slow shard answers in turn, and soon answers the peer too. */
@@ -80,7 +63,7 @@ final class PeerHealth {
     RangeSet stalled = next.stalledShards();
     stalls.keySet().removeIf(shard -> !stalled.contains(shard));
     for (int shard = 0; shard < streams.size(); shard++) {
-      if (next.commitWaitMs() > SLOW_COMMIT_MS / 2) {
+      if (next.commitWaitMs() > Timings.SLOW_COMMIT_MS / 2) {
         // A standby may have no reports of its own by which to tell how slow the shard is.
         streams.get(shard).probe(nowMs - PROBE_EVERY_MS);
       }
@@ -92,69 +75,90 @@ final class PeerHealth {
 
   /** Returns why the peer is unhealthy, if it has only now become so. */
   @Nullable String tick(
-      long nowMs,
-      long allowanceMs,
-      long ownLagMs,
-      long ownCommitWaitMs,
-      long quickestRoundTripMs,
-      List<ReportStream> streams) {
+      long nowMs, OwnHealth own, long quickestRoundTripMs, List<ReportStream> streams) {
     boolean inTouch = peer.lastHeardMs() != seenHeardMs && status != null && status.hearsYou();
     seenHeardMs = peer.lastHeardMs();
     silentTicks = inTouch ? 0 : silentTicks + 1;
-    long lagMs = Math.max(ownLagMs, status == null ? 0 : status.lagMs());
-    long cappedMs =
-        lagMs > Timings.LEAST_LAG_MS
-            ? BEHIND_ALLOWANCE_MS
-            : Math.min(allowanceMs, MOST_ALLOWANCE_MS);
-    long stallAllowanceMs = ownLagMs > Timings.LEAST_LAG_MS ? BEHIND_STALL_MS : cappedMs;
-    String trouble = null;
-    if (peer.isUnreachable() && status != null && lagMs <= Timings.LEAST_LAG_MS) {
-      // A process that dies closes its connections, so its silence need not be waited for.
+    if (isGone(own)) {
       silentTicks = Math.max(silentTicks, Peer.SILENT_TICKS);
-      trouble = "it is unreachable";
-    } else if (silentTicks
-        >= Peer.SILENT_TICKS + (healthy ? cappedMs / Timings.STRIPE_TICK_MS : 0)) {
-      trouble = "it is out of touch";
-    } else if (status != null && status.syncWaitMs() > SLOW_SYNC_MS + allowanceMs) {
-      trouble = "its disk is slow or full";
-    } else if (isOvertaken(ownCommitWaitMs, streams)) {
-      trouble = "its reports take far longer than this node's";
-    } else if (roundTripMs != UNKNOWN_MS
-        && roundTripMs > SLOW_ROUND_TRIP_MS + 2 * quickestRoundTripMs + allowanceMs + cappedMs) {
-      // It cannot know of the evidence that queues on its links, so it says nothing of any lag.
-      trouble = "it hears this node far later than another does";
     }
-    for (Map.Entry<Integer, Stall> entry : stalls.entrySet()) {
-      Stall stall = entry.getValue();
-      if (streams.get(entry.getKey()).hasCommittedSentFrom(stall.heardMs)) {
-        stall.overtakenMs = Math.min(stall.overtakenMs, nowMs);
-      }
-      // A busy shard still speaks, so its silence to the peer alone is no matter of load.
-      boolean cutOff =
-          status != null
-              && status.silentShards().contains(entry.getKey())
-              && nowMs > stall.overtakenMs;
-      if (trouble == null
-          && (cutOff || stall.isThePeersAlone(nowMs, healthy ? stallAllowanceMs : 0))) {
-        trouble = "a shard does not answer it";
-      }
-    }
+    stalls.forEach((shard, stall) -> stall.follow(streams.get(shard), nowMs));
+    String trouble = trouble(nowMs, own, quickestRoundTripMs, streams);
     boolean wasHealthy = healthy;
     healthy = trouble == null;
     unhealthyMs = healthy ? unhealthyMs : nowMs;
     return wasHealthy ? trouble : null;
   }
 
+  /** These are all the reasons for which a squad is taken over. */
+  private @Nullable String trouble(
+      long nowMs, OwnHealth own, long quickestRoundTripMs, List<ReportStream> streams) {
+    if (isGone(own)) {
+      return "it is unreachable";
+    }
+    long graceMs = graceMs(own);
+    if (silentTicks >= Peer.SILENT_TICKS + (healthy ? graceMs / Timings.STRIPE_TICK_MS : 0)) {
+      return "it is out of touch";
+    }
+    if (status == null) {
+      return null;
+    }
+    if (status.syncWaitMs() > Timings.SLOW_SYNC_MS + own.allowanceMs()) {
+      return "its disk is slow or full";
+    }
+    if (isOvertaken(status, own, streams)) {
+      return "its reports take %d ms, and this node's %d"
+          .formatted(status.commitWaitMs(), own.peakCommitWaitMs());
+    }
+    // It cannot know of the evidence that queues on its links, so it says nothing of any lag.
+    if (roundTripMs != UNKNOWN_MS
+        && roundTripMs
+            > Timings.SLOW_ROUND_TRIP_MS + 2 * quickestRoundTripMs + own.allowanceMs() + graceMs) {
+      return "it hears this node far later than another does";
+    }
+    return isStalledAlone(status, nowMs, own) ? "a shard does not answer it" : null;
+  }
+
+  /** A process that dies closes its connections, so its silence need not be waited for. */
+  private boolean isGone(OwnHealth own) {
+    return peer.isUnreachable() && status != null && !isEitherFarBehind(own);
+  }
+
+  private boolean isEitherFarBehind(OwnHealth own) {
+    return own.isFarBehind() || (status != null && status.lagMs() > Timings.LEAST_LAG_MS);
+  }
+
+  /** How much longer than usual the peer may be silent or slow, for the load on either side. */
+  private long graceMs(OwnHealth own) {
+    return isEitherFarBehind(own)
+        ? Timings.BEHIND_GRACE_MS
+        : Math.min(own.allowanceMs(), Timings.MOST_GRACE_MS);
+  }
+
   /**
    * Whether the shards commit this stripe's reports, and not the peer's earlier ones. A shard takes
    * them in order of arrival, so one that is only slow never does.
    */
-  private boolean isOvertaken(long ownCommitWaitMs, List<ReportStream> streams) {
-    if (status == null || status.commitWaitMs() <= SLOW_COMMIT_MS + 2 * ownCommitWaitMs) {
+  private boolean isOvertaken(PeerMessage.Status told, OwnHealth own, List<ReportStream> streams) {
+    if (told.commitWaitMs() <= Timings.SLOW_COMMIT_MS + 2 * own.peakCommitWaitMs()) {
       return false;
     }
-    long peerSentMs = statusMs - status.commitWaitMs();
+    long peerSentMs = statusMs - told.commitWaitMs();
     return streams.stream().allMatch(stream -> stream.hasCommittedSentFrom(peerSentMs));
+  }
+
+  /** The peer's lag earns it no time here, since one that a shard cannot hear falls behind. */
+  private boolean isStalledAlone(PeerMessage.Status told, long nowMs, OwnHealth own) {
+    long allowedMs = own.isFarBehind() ? Timings.BEHIND_STALL_MS : graceMs(own);
+    for (Map.Entry<Integer, Stall> entry : stalls.entrySet()) {
+      Stall stall = entry.getValue();
+      // A busy shard still speaks, so its silence to the peer alone is no matter of load.
+      boolean cutOff = told.silentShards().contains(entry.getKey()) && nowMs > stall.overtakenMs;
+      if (cutOff || stall.isThePeersAlone(nowMs, healthy ? allowedMs : 0)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** What this stripe's next status echoes. */
@@ -178,6 +182,11 @@ final class PeerHealth {
   /** A peer that has yet to introduce itself may be. */
   boolean isActiveFor(int squad) {
     return status == null || status.active().contains(squad);
+  }
+
+  /** Whether it has said that it folds the squad, and holds all of its past. */
+  boolean servesWhole(int squad) {
+    return status != null && isActiveFor(squad) && isWholeFor(squad);
   }
 
   boolean isWholeFor(int squad) {

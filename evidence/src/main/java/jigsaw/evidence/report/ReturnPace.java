@@ -8,9 +8,6 @@ import jigsaw.wire.Timings;
  * folds. So it takes its squads only while its loop is prompt, and a quarter of them at a time.
  */
 final class ReturnPace {
-  /** A loop that was never held up for longer in the last few seconds has time to spare. */
-  private static final long PROMPT_MS = 50;
-
   /** Where every node is always a little late, the squads must still be shared out in the end. */
   private static final long PATIENCE_MS = 60_000;
 
@@ -36,7 +33,8 @@ final class ReturnPace {
   boolean takes(long nowMs, long delayMs, long ownSquads) {
     firstOfferMs = nowMs - lastOfferMs > PATIENCE_MS ? nowMs : firstOfferMs;
     lastOfferMs = nowMs;
-    if (delayMs >= (nowMs - firstOfferMs < PATIENCE_MS ? PROMPT_MS : Timings.SILENT_MS)) {
+    if (delayMs
+        >= (nowMs - firstOfferMs < PATIENCE_MS ? Timings.USUAL_DELAY_MS : Timings.SILENT_MS)) {
       return false;
     }
     if (nowMs - roundMs >= ROUND_MS) {

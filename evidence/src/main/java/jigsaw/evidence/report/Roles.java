@@ -6,7 +6,6 @@ import java.util.Map;
 import jigsaw.core.log.RangeSet;
 import jigsaw.evidence.context.Counters;
 import jigsaw.evidence.context.Priority;
-import jigsaw.evidence.context.RecentPeak;
 import jigsaw.evidence.context.StoredLogs;
 import jigsaw.evidence.context.StripeContext;
 import jigsaw.evidence.peer.Peer;
@@ -28,44 +27,17 @@ import org.slf4j.LoggerFactory;
 public final class Roles {
   private static final Logger LOG = LoggerFactory.getLogger(Roles.class);
 
-  /** A standby leaves this long to each healthy one that ranks above it. */
-  private static final int TURN_TICKS = 3;
-
-  /** An active replica may take this long to reconcile, as all do after a start. */
-  private static final int RECONCILE_TICKS = 40;
-
-  /** How long a peer must have been healthy before a squad is left to it again. */
-  private static final long PROBATION_MS = 5000;
-
-  /** A busy loop or disk is held up for this long, and that says nothing of the peers' machines. */
-  private static final long USUAL_DELAY_MS = 50;
+  private static final long TURN_TICKS = Timings.TAKEOVER_TURN_MS / Timings.STRIPE_TICK_MS;
+  private static final long RECONCILE_TICKS = Timings.RECONCILE_MS / Timings.STRIPE_TICK_MS;
 
   private final StripeContext stripe;
-  private final StoredLogs logs;
   private final Replicas replicas;
   private final Folds folds;
   private final Reports reports;
   private final PeerChannels channels;
   private final Map<Peer, PeerHealth> healths = new LinkedHashMap<>();
   private final ReturnPace returnPace = new ReturnPace();
-  private final RecentPeak syncWaits = new RecentPeak(500);
-  private final RecentPeak ownDelays = new RecentPeak(4000);
-  private final RecentPeak lags = new RecentPeak(2000);
-  private final RecentPeak commitWaits = new RecentPeak(2000);
-  private long lagMs;
-  private long commitWaitMs;
-  private long peakCommitWaitMs;
-  private long tickedMs;
-  private long syncWaitMs;
-  private long ownDelayMs;
-
-  /**
-   * Added to what a peer is allowed. Where this stripe is held up too, the cause is likely load,
-   * and takeovers would only add to it.
-   */
-  private long allowanceMs;
-
-  private RangeSet stalledShards = new RangeSet();
+  private final OwnHealth own;
   private boolean hasNews;
 
   public Roles(
@@ -76,12 +48,11 @@ public final class Roles {
       Reports reports,
       PeerChannels channels) {
     this.stripe = stripe;
-    this.logs = logs;
     this.replicas = replicas;
     this.folds = folds;
     this.reports = reports;
     this.channels = channels;
-    this.tickedMs = stripe.nowMs();
+    this.own = new OwnHealth(logs, reports, stripe.nowMs());
   }
 
   /** Follows a change in the peers that the stripe has. */
@@ -102,13 +73,11 @@ public final class Roles {
   /** With {@code heartbeat}, the peers get this stripe's status even if it has not changed. */
   public void tick(boolean heartbeat, long presentLagMs) {
     long nowMs = stripe.nowMs();
-    examineSelf(nowMs, presentLagMs);
+    hasNews |= own.tick(nowMs, presentLagMs);
     long quickestMs = quickestRoundTripMs();
     healths.forEach(
         (peer, health) -> {
-          String trouble =
-              health.tick(
-                  nowMs, allowanceMs, lagMs, peakCommitWaitMs, quickestMs, reports.streams());
+          String trouble = health.tick(nowMs, own, quickestMs, reports.streams());
           if (trouble != null) {
             LOG.info(
                 "{} is not relied on to report, as {}", stripe.peers().nameOf(peer.node), trouble);
@@ -134,35 +103,13 @@ public final class Roles {
     return quickestMs;
   }
 
-  private void examineSelf(long nowMs, long presentLagMs) {
-    long lateMs = Math.max(0, nowMs - tickedMs - Timings.STRIPE_TICK_MS);
-    tickedMs = nowMs;
-    long waitMs = logs.syncWaitMs();
-    ownDelayMs = ownDelays.add(nowMs, Math.max(lateMs, waitMs));
-    allowanceMs = 2 * Math.max(0, ownDelayMs - USUAL_DELAY_MS);
-    lagMs = lags.add(nowMs, presentLagMs);
-    long oldestMs = 0;
-    for (ReportStream stream : reports.streams()) {
-      oldestMs = Math.max(oldestMs, stream.commitWaitMs());
-    }
-    peakCommitWaitMs = commitWaits.add(nowMs, oldestMs);
-    // An acknowledgement may have come while the loop was away.
-    commitWaitMs = Math.max(0, oldestMs - lateMs);
-    // A sync may have ended while the loop was away.
-    long peakMs = syncWaits.add(nowMs, logs.isFull() ? Integer.MAX_VALUE : waitMs - lateMs);
-    RangeSet stalled = reports.stalledShards();
-    hasNews |=
-        peakMs > Math.max(syncWaitMs, PeerHealth.SLOW_SYNC_MS) || !stalled.equals(stalledShards);
-    syncWaitMs = peakMs;
-    stalledShards = stalled;
-  }
-
   private void standBy(SquadReplica squad) {
     Peer reporter = null;
-    int patienceTicks = 0;
+    long patienceTicks = 0;
     for (Peer peer : squad.peers()) {
       PeerHealth health = healthOf(peer);
       if (!health.isHealthy()) {
+        patienceTicks += isNoBetterThan(peer, squad) ? RECONCILE_TICKS : 0;
         continue;
       }
       if (health.isActiveFor(squad.index)) {
@@ -178,6 +125,18 @@ public final class Roles {
     if (squad.noteUnserved() >= patienceTicks + (reporter == null ? 0 : RECONCILE_TICKS)) {
       activate(squad);
     }
+  }
+
+  /**
+   * Whether a takeover would gain little, so that a peer in trouble gets time to recover. A replica
+   * that has only just started, or is refilling, lacks evidence that the peer has. One that has no
+   * other partner can make nothing durable without that peer, and would double its own work.
+   */
+  private boolean isNoBetterThan(Peer peer, SquadReplica squad) {
+    long nowMs = stripe.nowMs();
+    return peer.isHeard(nowMs)
+        && healthOf(peer).servesWhole(squad.index)
+        && (!squad.isWhole() || squad.partnersHeard(nowMs) < 2);
   }
 
   /** A takeover that has not reached this squad is called off, if the peer was only held up. */
@@ -210,7 +169,7 @@ public final class Roles {
     }
     if (squad.isActive()) {
       if (isBetterAndActive(peer, squad)
-          && healthOf(peer).isHealthySince(stripe.nowMs() - PROBATION_MS)) {
+          && healthOf(peer).isHealthySince(stripe.nowMs() - Timings.PROBATION_MS)) {
         leaveTo(peer, squad);
       }
     } else if (squad.isPrimary() && squad.isWhole() && hasRoomForSquad()) {
@@ -220,9 +179,9 @@ public final class Roles {
   }
 
   private boolean hasRoomForSquad() {
-    long own = replicas.squads().stream().filter(SquadReplica::isPrimary).count();
-    return syncWaitMs <= PeerHealth.SLOW_SYNC_MS
-        && returnPace.takes(stripe.nowMs(), Math.max(ownDelayMs, lagMs), own);
+    long ownSquads = replicas.squads().stream().filter(SquadReplica::isPrimary).count();
+    return own.syncWaitMs() <= Timings.SLOW_SYNC_MS
+        && returnPace.takes(stripe.nowMs(), Math.max(own.delayMs(), own.lagMs()), ownSquads);
   }
 
   private void activate(SquadReplica squad) {
@@ -243,12 +202,7 @@ public final class Roles {
         incomplete.add(squad.index, squad.index);
       }
     }
-    RangeSet silentShards = new RangeSet();
-    for (int shard = 0; shard < reports.streams().size(); shard++) {
-      if (reports.streams().get(shard).isCutOff()) {
-        silentShards.add(shard, shard);
-      }
-    }
+    RangeSet silentShards = own.silentShards();
     for (Peer peer : healths.keySet()) {
       channels.send(
           peer,
@@ -257,10 +211,10 @@ public final class Roles {
               !peer.isSilent(),
               nowMs,
               healthOf(peer).lastSentMs(),
-              syncWaitMs,
-              lagMs,
-              commitWaitMs,
-              stalledShards,
+              own.syncWaitMs(),
+              own.lagMs(),
+              own.commitWaitMs(),
+              own.stalledShards(),
               silentShards,
               active,
               incomplete));

@@ -120,6 +120,39 @@ public final class Timings {
    */
   public static final long DEAD_MS = 1000;
 
+  /** A busy loop or disk holds a stripe up for this long. One that is no later is prompt. */
+  public static final long USUAL_DELAY_MS = 50;
+
+  /** A replica whose syncs take longer than this has a slow disk. */
+  public static final long SLOW_SYNC_MS = 100;
+
+  /** A replica's reports are slow if they take this much longer than twice a standby's own. */
+  public static final long SLOW_COMMIT_MS = 1500;
+
+  /** A peer's link is slow if its round trip is this much longer than twice the quickest. */
+  public static final long SLOW_ROUND_TRIP_MS = 1000;
+
+  /** A standby that is held up itself gives a peer more time, but no more than this. */
+  public static final long MOST_GRACE_MS = DEAD_MS;
+
+  /** It gives this much where either is far behind, as a takeover would add to the load. */
+  public static final long BEHIND_GRACE_MS = MOST_LAG_MS;
+
+  /** A standby that is far behind lets a peer's reports stall for this long. So do its own. */
+  public static final long BEHIND_STALL_MS = 20_000;
+
+  /** A standby leaves this long to each healthy one that ranks above it. */
+  public static final long TAKEOVER_TURN_MS = 3 * STRIPE_TICK_MS;
+
+  /** A replica may take this long to reconcile, as all do after a start. */
+  public static final long RECONCILE_MS = 1000;
+
+  /** How long a peer may take to make itself heard after a stripe has learned of it. */
+  public static final long INTRODUCTION_MS = 3000;
+
+  /** How long a peer must have been healthy before a squad is left to it again. */
+  public static final long PROBATION_MS = 5000;
+
   /** How long routine facts gather. They are reported one tick after the end of each round. */
   public static final long REPORT_BATCH_MS = STRIPE_ROUND_MS;
 
@@ -142,8 +175,19 @@ public final class Timings {
   /** Whatever could complete a Violation leaves each tier within this. */
   private static final long TIER_BOUND_MS = 250;
 
+  /** A Violation is shown within this. */
+  private static final long PROMISED_WAIT_MS = 5000;
+
   static {
     require(2 * PEER_HEARTBEAT_MS < SILENT_MS, "one lost heartbeat is no takeover");
+    require(PEER_HEARTBEAT_MS < TAKEOVER_TURN_MS, "a standby hears that another has taken over");
+    require(USUAL_DELAY_MS < SLOW_SYNC_MS, "a usual delay is no slow disk");
+    require(SLOW_SYNC_MS < BEHIND_MS, "a slow disk is known before it counts as load");
+    require(DEAD_MS < SLOW_COMMIT_MS, "a shard that has lost its leader makes no replica slow");
+    require(
+        SILENT_MS + BEHIND_GRACE_MS + TAKEOVER_TURN_MS + RECONCILE_MS < PROMISED_WAIT_MS,
+        "a dead replica's squads are taken over in time, whatever the load");
+    require(PROBATION_MS < HOLD_DOWN_MS, "a primary can have its squads back before its agents");
     require(STRIPE_ROUND_MS + REPORT_BATCH_MS < TIER_BOUND_MS, "a routine fact leaves in time");
     require(STRIPE_ROUND_MS % POLL_MS == 0, "the polled links are read just before a round ends");
     require(POLL_MS + PRIMARY_HEDGE_MS < URGENT_ACK_MS, "the end of polling is no failure");

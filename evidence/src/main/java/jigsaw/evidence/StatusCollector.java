@@ -64,7 +64,8 @@ final class StatusCollector {
     for (SquadReplica squad : replicas.squads()) {
       for (AgentReplica agent : squad.agents()) {
         RangeSet held = agent.durable().events();
-        owed += sessions.isConnected(agent) && !held.isEmpty() ? held.max() - held.size() : 0;
+        long lacking = held.max() - held.size();
+        owed += lacking > 0 && sessions.isConnected(agent) ? lacking : 0;
       }
     }
     return owed;

@@ -1,7 +1,5 @@
 package jigsaw.agent.spool;
 
-import jigsaw.agent.Rig;
-import jigsaw.core.spec.AgentSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;

@@ -69,8 +69,13 @@ public final class Scheduler {
     }
   }
 
+  /** Asking whether backlogs must wait takes a look at every squad, and mostly there are none. */
   private int openQueues() {
-    return (backedUp.getAsBoolean() ? Queue.ANSWERS : Queue.BULK).ordinal() + 1;
+    boolean hasBacklog =
+        jobs.has(Queue.REPLAY.ordinal())
+            || jobs.has(Queue.SEALING.ordinal())
+            || jobs.has(Queue.BULK.ordinal());
+    return (hasBacklog && !backedUp.getAsBoolean() ? Queue.BULK : Queue.ANSWERS).ordinal() + 1;
   }
 
   private boolean hasWork() {

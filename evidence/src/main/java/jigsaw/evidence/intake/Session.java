@@ -76,12 +76,15 @@ public final class Session {
   private final long[] receivedBytes = new long[2];
   private final long[] releasedBytes = new long[2];
   private final long[] grantedBytes = new long[2];
-  private EntryRanges unacknowledged = EntryRanges.none();
+
+  /** It is emptied and not replaced, or each collection would have to move one for every link. */
+  private final EntryRanges unacknowledged = EntryRanges.none();
+
   private ToAgent.Hint toldHint = ToAgent.Hint.NONE;
   private long easedRules;
   private long sightingsTold;
   private int sightingsLeft = SIGHTINGS_BURST;
-  private final Consumer<ToAgent> sendSighting = this::sendSighting;
+  private final Consumer<byte[]> sendSighting = this::sendSighting;
   private long leastDelayMs = Long.MAX_VALUE;
   private long lastFrameMs;
   private long lastRoutineMs = NEVER;
@@ -303,7 +306,8 @@ public final class Session {
   private void acknowledge() {
     ackOwed = false;
     send(new ToAgent.Ack(unacknowledged.events(), unacknowledged.windows(), grant()));
-    unacknowledged = EntryRanges.none();
+    unacknowledged.events().clear();
+    unacknowledged.windows().clear();
     tellPace();
     tellUpgrade();
     tellMirrored();
@@ -314,9 +318,9 @@ public final class Session {
             sightingsTold, Math.min(sightingsLeft, SIGHTINGS_PER_ACK), sendSighting);
   }
 
-  private void sendSighting(ToAgent sighting) {
+  private void sendSighting(byte[] frame) {
     sightingsLeft--;
-    send(sighting);
+    send(frame);
   }
 
   /** Only on a link that has had routine frames, since hints go by where those left the agent. */
@@ -388,10 +392,14 @@ public final class Session {
   }
 
   void send(ToAgent message) {
+    send(message.encode());
+  }
+
+  private void send(byte[] frame) {
     if (link.queuedBytes() > UNREAD_BYTES) {
       close();
     } else if (open) {
-      link.send(message.encode());
+      link.send(frame);
     }
   }
 

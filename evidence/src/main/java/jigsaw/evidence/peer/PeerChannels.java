@@ -66,6 +66,11 @@ public final class PeerChannels {
   private final StripeContext stripe;
   private final List<String> topics = new ArrayList<>();
   private final Map<Integer, Channel> channels = new TreeMap<>();
+
+  // The same as lists, which every tick and every flush go through.
+  private List<Channel> inOrder = List.of();
+  private List<Peer> peers = List.of();
+
   private final Coalesced flush;
   private long placementVersion;
   private long interruptedMs = Long.MIN_VALUE / 2;
@@ -91,7 +96,11 @@ public final class PeerChannels {
 
   /** The peer for a node, which is heard and gets heartbeats from now on. */
   public Peer peer(int node) {
-    return channels.computeIfAbsent(node, Channel::new).peer;
+    Channel channel = channels.computeIfAbsent(node, Channel::new);
+    if (channels.size() != inOrder.size()) {
+      listChannels();
+    }
+    return channel.peer;
   }
 
   /** Follows a placement, under which this stripe shares squads with these nodes. */
@@ -99,10 +108,16 @@ public final class PeerChannels {
     placementVersion = version;
     interruptedMs = stripe.nowMs();
     channels.keySet().retainAll(nodes);
+    listChannels();
+  }
+
+  private void listChannels() {
+    inOrder = List.copyOf(channels.values());
+    peers = inOrder.stream().map(channel -> channel.peer).toList();
   }
 
   public List<Peer> peers() {
-    return channels.values().stream().map(channel -> channel.peer).toList();
+    return peers;
   }
 
   /** Whether a peer was silent or restarted lately, or the placement changed. */
@@ -117,7 +132,7 @@ public final class PeerChannels {
   /** Counts the peers' silence, and notes the interruption while a peer is silent. */
   public void tick() {
     long nowMs = stripe.nowMs();
-    for (Channel channel : channels.values()) {
+    for (Channel channel : inOrder) {
       channel.peer.unheardTicks++;
       if (channel.peer.isSilent()) {
         interruptedMs = nowMs;
@@ -127,7 +142,7 @@ public final class PeerChannels {
 
   /** Sends every peer a datagram, even if there is nothing to put in it. */
   public void heartbeat() {
-    channels.values().forEach(channel -> channel.open(Priority.LIVE));
+    inOrder.forEach(channel -> channel.open(Priority.LIVE));
   }
 
   public void send(Peer peer, Priority priority, PeerMessage message) {
@@ -148,7 +163,7 @@ public final class PeerChannels {
   }
 
   private void flushAll() {
-    for (Channel channel : channels.values()) {
+    for (Channel channel : inOrder) {
       for (int priority = 0; priority < topics.size(); priority++) {
         channel.flush(priority);
       }

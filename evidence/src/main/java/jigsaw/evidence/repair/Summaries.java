@@ -76,11 +76,12 @@ public final class Summaries {
     round = (round + 1) % ROUNDS_PER_SWEEP;
     int position = 0;
     long nowMs = stripe.nowMs();
+    boolean inDoubt = isAnyStreamInDoubt(nowMs);
     for (SquadReplica squad : replicas.squads()) {
       if (position++ % ROUNDS_PER_SWEEP == round) {
         squad.agents().forEach(a -> channels.send(squad.peers(), Priority.LIVE, a.summary()));
         squad.forgetChanges();
-      } else if (isMoving(squad) || mayHaveMissedBlocks(squad, nowMs)) {
+      } else if (isMoving(squad) || (inDoubt && mayHaveMissedBlocks(squad, nowMs))) {
         squad.peers().forEach(peer -> sendChanges(squad, peer));
         squad.forgetChanges();
       }
@@ -89,17 +90,25 @@ public final class Summaries {
 
   private int roundsPerStep(long missed) {
     long nowMs = stripe.nowMs();
-    boolean troubled = missed != missedByPartners || repair.isBusy();
+    boolean troubled = missed != missedByPartners || repair.isBusy() || isAnyStreamInDoubt(nowMs);
     missedByPartners = missed;
     int agents = 0;
     for (SquadReplica squad : replicas.squads()) {
-      troubled |= !squad.isReconciled() || isMoving(squad) || mayHaveMissedBlocks(squad, nowMs);
+      troubled |= !squad.isReconciled() || isMoving(squad);
       agents += squad.agents().size();
     }
     troubledMs = troubled ? nowMs : troubledMs;
     return nowMs - troubledMs < CALM_AFTER_MS
         ? 1
         : Math.clamp(agents / AGENTS_PER_CALM_SWEEP, 1, SLOWEST);
+  }
+
+  private boolean isAnyStreamInDoubt(long nowMs) {
+    boolean missed = channels.mayHaveMissedBlocks();
+    for (Peer peer : channels.peers()) {
+      missed |= peer.mayHaveMissedBlocks(nowMs);
+    }
+    return missed;
   }
 
   private static boolean isMoving(SquadReplica squad) {

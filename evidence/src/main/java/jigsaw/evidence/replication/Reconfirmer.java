@@ -66,7 +66,7 @@ public final class Reconfirmer {
     resting.values().removeIf(untilMs -> untilMs <= nowMs);
     if (newest.waiting.isEmpty()) {
       for (SquadReplica squad : replicas.squads()) {
-        if (mayTry(squad, nowMs)) {
+        if (squad.mayHaveUnconfirmed() && mayTry(squad, nowMs)) {
           for (AgentReplica agent : squad.takeUnconfirmed()) {
             (rest.waiting.contains(agent) ? rest : newest).add(agent);
           }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.LogKind;
@@ -303,7 +304,7 @@ public final class ReplicationStream {
 
   private int settleStep() {
     int events = settle(Scheduler.STEP_EVENTS, Scheduler.SLICE_NANOS);
-    settling = senders.stream().anyMatch(StreamSender::hasAckToFollow);
+    settling = isAnySender(StreamSender::hasAckToFollow);
     if (settling) {
       stripe.scheduler().defer(priority, settleStep);
     }
@@ -426,7 +427,7 @@ public final class ReplicationStream {
   /** Sends to these peers from now on. */
   void follow(Collection<Peer> peers) {
     for (Peer peer : peers) {
-      if (senders.stream().noneMatch(sender -> sender.peer.equals(peer))) {
+      if (!isAnySender(sender -> sender.peer.equals(peer))) {
         senders.add(new StreamSender(stripe, channels, priority, id, buffer, peer));
       }
     }
@@ -463,12 +464,12 @@ public final class ReplicationStream {
 
   /** Turns to the other partners if one is late, probes them, and leaves behind the slowest. */
   void tick() {
-    if (buffer.start() == buffer.end() && senders.stream().noneMatch(StreamSender::isPaused)) {
+    if (buffer.start() == buffer.end() && !isAnySender(StreamSender::isPaused)) {
       return;
     }
     long roundEnd = watchedUntil;
     watchedUntil = 0;
-    if (senders.stream().anyMatch(sender -> sender.owesPromptAnswerBefore(roundEnd))) {
+    if (isAnySender(sender -> sender.owesPromptAnswerBefore(roundEnd))) {
       senders.forEach(sender -> sender.hurry(roundEnd));
     }
     long nowMs = stripe.nowMs();
@@ -500,6 +501,15 @@ public final class ReplicationStream {
     if (entry.awaited > 0 && entry.partners.contains(sender.peer)) {
       stopAwaitingOne(entry);
     }
+  }
+
+  private boolean isAnySender(Predicate<StreamSender> wanted) {
+    for (StreamSender sender : senders) {
+      if (wanted.test(sender)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private StreamSender senderTo(Peer peer) {

@@ -375,11 +375,12 @@ public final class Folds {
 
   public void tick() {
     long nowMs = stripe.nowMs();
-    running.forEach((squad, run) -> tick(squad, run, nowMs));
+    long wallMs = stripe.loop().wallMs();
+    running.forEach((squad, run) -> tick(squad, run, nowMs, wallMs));
     tickedMs = nowMs;
   }
 
-  private void tick(SquadReplica squad, Run run, long nowMs) {
+  private void tick(SquadReplica squad, Run run, long nowMs, long wallMs) {
     logs.old.begin();
     SquadFold fold = Objects.requireNonNull(squad.fold());
     if (squad.role() == Role.CATCHING_UP && !run.catchingUp && !starting.contains(squad)) {
@@ -390,7 +391,7 @@ public final class Folds {
       logs.old.resume(Scheduler.Queue.SEALING, () -> seal(squad, run));
     }
     if (hasTurned(OVERDUE_CHECK_MS, STAGGER_MS * squad.index, nowMs)) {
-      fold.reportOverdueWithoutReading(stripe.loop().wallMs());
+      fold.reportOverdueWithoutReading(wallMs);
     }
     if (hasTurned(READ_AHEAD_MS, STAGGER_MS * squad.index, nowMs)
         && squad.role() == Role.FOLDING
@@ -398,7 +399,6 @@ public final class Folds {
       readAhead(squad, fold, fold.readAhead());
     }
     long phaseMs = FIRST_RELEASE_MS + STAGGER_MS * squad.index % RELEASE_SPREAD_MS;
-    long wallMs = stripe.loop().wallMs();
     if (Math.floorDiv(wallMs - phaseMs, 1000) != run.releasedSecond) {
       run.releasedSecond = Math.floorDiv(wallMs - phaseMs, 1000);
       run.sink.releaseDue(wallMs);

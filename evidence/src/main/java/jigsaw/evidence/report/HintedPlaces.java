@@ -2,8 +2,10 @@ package jigsaw.evidence.report;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import jigsaw.core.report.Demands;
 import jigsaw.core.report.HotPlaces;
@@ -27,6 +29,7 @@ public final class HintedPlaces {
   private final Map<Long, Long> raisedMs = new HashMap<>();
 
   private Demands all = Demands.NONE;
+  private Demands ofAgents = Demands.NONE;
   private HotPlaces hot = HotPlaces.NONE;
   private HotPlaces full = HotPlaces.NONE;
   private HintMap forQuickLinks = HintMap.NONE;
@@ -62,13 +65,24 @@ public final class HintedPlaces {
     if (before.equals(demands)) {
       return HotPlaces.NONE;
     }
-    all = demandsByShard.stream().reduce(Demands.NONE, Demands::union);
-    hot = all.ofAgents().places();
+    all = demandsByShard.stream().reduce(Demands::union).orElseThrow();
     HotPlaces raised = demands.raisedSince(before);
-    raised.keys().forEach(place -> raisedMs.put(place, nowMs));
-    raisedMs.keySet().retainAll(hot.keys());
-    review(nowMs);
+    Demands next = all.ofAgents();
+    if (!next.equals(ofAgents)) {
+      ofAgents = next;
+      hot = next.places();
+      raised.keys().forEach(place -> raisedMs.put(place, nowMs));
+      raisedMs.keySet().retainAll(hot.keys());
+      review(nowMs);
+    }
     return raised;
+  }
+
+  /** Those of the places that ask anything of their agents. Most ask only their squads. */
+  HotPlaces hotAmong(HotPlaces places) {
+    Set<Long> keys = new HashSet<>(places.keys());
+    keys.retainAll(hot.keys());
+    return new HotPlaces(keys);
   }
 
   /** Returns the places that have become full. */
@@ -97,7 +111,7 @@ public final class HintedPlaces {
   }
 
   private void review(long nowMs) {
-    Demands told = all.ofAgents();
+    Demands told = ofAgents;
     if (behind) {
       told = told.only(place -> raisedMs.getOrDefault(place, nowMs) > nowMs - ANSWERED_MS);
     }

@@ -112,7 +112,7 @@ public final class ShardInbox implements Peers.Receiver {
           Demands demands = Demands.read(new ByteReader(hot.places()));
           HotPlaces full = HotPlaces.read(new ByteReader(hot.full()));
           requireKnown(demands.places().union(full));
-          becameHot.accept(reports.setDemands(hot.shard(), demands));
+          becameHot.accept(reports.hintedPlaces.hotAmong(reports.setDemands(hot.shard(), demands)));
           becameHot.accept(reports.hintedPlaces.setFull(hot.shard(), full, stripe.nowMs()));
           if (reports.noteUnhinted(hot.unhintedRules())) {
             easeEnded.run();

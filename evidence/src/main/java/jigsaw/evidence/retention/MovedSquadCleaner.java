@@ -87,7 +87,9 @@ public final class MovedSquadCleaner {
 
   public void tick() {
     Set<Integer> owed = owed();
-    returns.tick(owed, placement);
+    if (!owed.isEmpty()) {
+      returns.tick(owed, placement);
+    }
     if (releasedBeforeStart != null) {
       returns.announce(
           owed.stream().filter(releasedBeforeStart::contains).collect(Collectors.toSet()),

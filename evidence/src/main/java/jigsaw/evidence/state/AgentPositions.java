@@ -56,8 +56,11 @@ public final class AgentPositions {
   public void forEachAgentIn(HotPlaces places, IntConsumer agent) {
     for (long key : places.keys()) {
       Shape shape = shapeOf(key);
+      double south = shape.box().south();
+      double north = shape.box().north();
       for (int slot = 0; slot < seqs.length; slot++) {
-        if (holds(shape, slot)) {
+        int latE7 = positions[2 * slot];
+        if (latE7 >= south && latE7 <= north && shape.contains(latE7, positions[2 * slot + 1])) {
           agent.accept(agents.get(slot).index);
         }
       }
@@ -66,10 +69,6 @@ public final class AgentPositions {
 
   private Shape shapeOf(long hotKey) {
     return stripe.rulebook().shape(HotPlaces.ruleOf(hotKey), HotPlaces.placeOf(hotKey));
-  }
-
-  private boolean holds(Shape shape, int slot) {
-    return shape.contains(positions[2 * slot], positions[2 * slot + 1]);
   }
 
   private int slotOf(int agent) {

@@ -17,6 +17,9 @@ public final class KnownSightings {
   /** Oldest first. */
   private final List<ToAgent.Sighted> latest = new ArrayList<>();
 
+  /** The same as frames, since each goes to every agent. */
+  private final List<byte[]> frames = new ArrayList<>();
+
   private long count;
 
   public void add(Mission mission, Fact sighting) {
@@ -37,20 +40,22 @@ public final class KnownSightings {
     }
     if (latest.size() == MOST) {
       latest.removeFirst();
+      frames.removeFirst();
     }
     latest.add(seen);
+    frames.add(seen.encode());
     count++;
   }
 
   /** Gives at most so many of those from that position on, and returns the position after them. */
-  public long tell(long told, int most, Consumer<ToAgent> agent) {
+  public long tell(long told, int most, Consumer<byte[]> agent) {
     if (told == count) {
       return told;
     }
     long oldest = count - latest.size();
     int from = (int) Math.max(0, told - oldest);
     int to = Math.min(latest.size(), from + most);
-    latest.subList(from, to).forEach(agent);
+    frames.subList(from, to).forEach(agent);
     return oldest + to;
   }
 }

@@ -1,7 +1,6 @@
 package jigsaw.evidence.state;
 
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,6 +24,10 @@ public final class Replicas {
   private final StripeContext stripe;
   private final StoredLogs logs;
   private final Map<Integer, SquadReplica> squads = new TreeMap<>();
+
+  /** The same as a list, which several steps of every tick go through. */
+  private List<SquadReplica> inOrder = List.of();
+
   private @Nullable AgentReplica[] agents;
 
   public Replicas(StripeContext stripe, StoredLogs logs) {
@@ -33,8 +36,9 @@ public final class Replicas {
     this.agents = new AgentReplica[stripe.mission().agents().size()];
   }
 
-  public Collection<SquadReplica> squads() {
-    return squads.values();
+  /** In the order of their indexes. */
+  public List<SquadReplica> squads() {
+    return inOrder;
   }
 
   public @Nullable SquadReplica squad(int index) {
@@ -62,6 +66,7 @@ public final class Replicas {
       }
     }
     squads.put(index, squad);
+    inOrder = List.copyOf(squads.values());
     return squad;
   }
 
@@ -85,6 +90,7 @@ public final class Replicas {
   public void drop(SquadReplica squad) {
     squad.drop();
     squads.remove(squad.index);
+    inOrder = List.copyOf(squads.values());
     squad.agents().forEach(agent -> agents[agent.index] = null);
   }
 

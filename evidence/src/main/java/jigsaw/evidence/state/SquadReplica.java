@@ -266,6 +266,11 @@ public final class SquadReplica {
     hasUnconfirmed = true;
   }
 
+  /** False if {@link #takeUnconfirmed} would give none. */
+  public boolean mayHaveUnconfirmed() {
+    return hasUnconfirmed;
+  }
+
   /** The agents with unconfirmed entries, if any has been noted since the last call. */
   public List<AgentReplica> takeUnconfirmed() {
     boolean noted = hasUnconfirmed;

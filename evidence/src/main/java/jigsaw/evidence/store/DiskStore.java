@@ -87,8 +87,10 @@ public final class DiskStore implements EvidenceStore {
         new Catalog(compactor.indexes(), new Generation(nextGeneration, loop.wallMs()), conflicts);
     journal = new JournalWriter(disk, random, settings.generationBytes());
     journalWorker = host.newWorker(folder + "-journal");
-    source =
-        new CommitSource(catalog, conflicts, journal, settings.generationBytes(), this::compact);
+    // All stores fill at one rate, and would else all compact at once and crowd the cores and
+    // disks.
+    int fullBytes = generationBytes - random.nextInt(1 + generationBytes / 8);
+    source = new CommitSource(catalog, conflicts, journal, fullBytes, this::compact);
     commits = GroupCommit.onLoopWhenSmall(loop, journalWorker, source, source::isSmall);
     segments = new SegmentReader(disk);
     excerpts = new Excerpts(loop, host.newWorker(folder + "-reads"), disk);

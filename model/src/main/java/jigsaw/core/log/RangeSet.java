@@ -96,6 +96,11 @@ public final class RangeSet {
     }
   }
 
+  public void clear() {
+    count = 0;
+    bounds = NO_BOUNDS;
+  }
+
   public void removeAll(RangeSet other) {
     for (int i = 0; i < other.rangeCount(); i++) {
       remove(other.first(i), other.last(i));

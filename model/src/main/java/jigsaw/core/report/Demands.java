@@ -56,8 +56,13 @@ public record Demands(Map<Long, Long> byPlace) {
   }
 
   public Demands only(LongPredicate wanted) {
-    Map<Long, Long> kept = new HashMap<>(byPlace);
-    kept.keySet().removeIf(place -> !wanted.test(place));
+    Map<Long, Long> kept = new HashMap<>();
+    byPlace.forEach(
+        (place, demand) -> {
+          if (wanted.test(place)) {
+            kept.put(place, demand);
+          }
+        });
     return new Demands(kept);
   }
 

@@ -17,6 +17,9 @@ final class FactQueue {
   /** Null where one has been removed. */
   private @Nullable Fact[] facts = new Fact[LEAST_CAPACITY];
 
+  /** The {@link HotPlaces#key} of each, so that a search for places need not touch the facts. */
+  private long[] places = new long[LEAST_CAPACITY];
+
   /** A hash table with linear probing. An entry is a hash, then a position in facts plus one. */
   private long[] index = new long[2 * LEAST_CAPACITY];
 
@@ -33,20 +36,19 @@ final class FactQueue {
       rebuild();
     }
     long key = fact.key();
-    int hash = Hashing.hash(Hashing.hash(key) + (HotPlaces.key(fact.rule(), fact.place()) << 20));
+    long place = HotPlaces.key(fact.rule(), fact.place());
+    int hash = Hashing.hash(Hashing.hash(key) + (place << 20));
     int mask = index.length - 1;
     int slot = hash & mask;
     for (; index[slot] != 0; slot = (slot + 1) & mask) {
       int at = (int) index[slot] - 1;
       Fact held = (int) (index[slot] >> 32) == hash ? facts[at] : null;
-      if (held != null
-          && held.key() == key
-          && held.place() == fact.place()
-          && held.rule() == fact.rule()) {
+      if (held != null && places[at] == place && held.key() == key) {
         facts[at] = held.merge(fact);
         return;
       }
     }
+    places[end] = place;
     facts[end++] = fact;
     index[slot] = (long) hash << 32 | end;
     size++;
@@ -64,10 +66,19 @@ final class FactQueue {
   }
 
   /** Removes those of these places. The taker must not add to this queue. */
-  void drain(HotPlaces places, Consumer<Fact> taker) {
-    for (int at = head; at < end && !places.isEmpty(); at++) {
-      Fact fact = facts[at];
-      if (fact != null && places.contains(fact.rule(), fact.place())) {
+  void drain(HotPlaces wanted, Consumer<Fact> taker) {
+    if (size == 0) {
+      return;
+    }
+    // One bit for each wanted place rules out most others without a look-up.
+    long bits = 0;
+    for (long place : wanted.keys()) {
+      bits |= 1L << place;
+    }
+    for (int at = head; at < end; at++) {
+      if ((bits >>> places[at] & 1) != 0
+          && facts[at] != null
+          && wanted.keys().contains(places[at])) {
         taker.accept(remove(at));
       }
     }
@@ -109,6 +120,7 @@ final class FactQueue {
 
   private void allocate(int capacity) {
     facts = new Fact[Math.max(LEAST_CAPACITY, capacity)];
+    places = new long[facts.length];
     index = new long[2 * facts.length];
   }
 }

@@ -46,6 +46,8 @@ final class HistoryStore {
   /** The log grows in steps of zeros, so that most syncs have no new file size to store. */
   private static final byte[] GROWTH = new byte[256 << 10];
 
+  private static final int MOST_BYTES_ON_LOOP = 64 << 10;
+
   private enum Kind {
     TERM,
     ENTRY,
@@ -75,6 +77,7 @@ final class HistoryStore {
 
   private long syncedWrites;
   private volatile boolean rewriting;
+  private boolean leading;
 
   /** Whether the file still begins with an older snapshot than {@link #snapshot}. */
   private boolean compacting;
@@ -90,7 +93,7 @@ final class HistoryStore {
     this.witness = witness;
     this.syncer = syncer;
     this.disk = disk;
-    commits = GroupCommit.onWorker(loop, syncer, new LogCommits());
+    commits = GroupCommit.onLoopWhenSmall(loop, syncer, new LogCommits(), this::maySyncOnLoop);
   }
 
   /** Reads the disk. Nothing can be appended before {@link #adopt}. */
@@ -314,7 +317,27 @@ final class HistoryStore {
             durable.run();
           }
         });
-    commits.startNow();
+    if (maySyncOnLoop()) {
+      // The appends that have arrived together then share the sync.
+      commits.startSoon();
+    } else {
+      commits.startNow();
+    }
+  }
+
+  void setLeading(boolean leads) {
+    leading = leads;
+  }
+
+  /**
+   * A follower has nothing to do until its sync ends, and saves a commit two wake-ups by waiting
+   * for it. A leader's loop must stay free to decide, and its sync runs beside the followers'.
+   */
+  private boolean maySyncOnLoop() {
+    return !leading
+        && !compacting
+        && unwritten.size() <= Math.min(MOST_BYTES_ON_LOOP, allocatedBytes - logBytes)
+        && !witness.lacks(lastAppendedProposal);
   }
 
   /** Whether a task waits for the disk. */

@@ -38,6 +38,7 @@ final class LogSyncs {
   void syncIfLeading() {
     LeaderState leader = state.leaderState();
     long index = state.log().lastLogOrSnapshotIndex();
+    store.setLeading(leader != null);
     if (leader != null && isCurrent(state.term()) && index > writtenIndex) {
       writtenIndex = index;
       store.syncSoon(() -> tasks.runNow(() -> onLeaderSynced(leader, index)));

@@ -621,6 +621,11 @@ public final class Decider {
     return Math.min(now.nextChangeMs(mission), announceTimer.dueMs());
   }
 
+  /** The start of the next window if a Violation carries on into it, or {@link Long#MAX_VALUE}. */
+  public long carriesOnAtMs() {
+    return runner.hasForeseen() ? mission.startOf(now.begun()) : Long.MAX_VALUE;
+  }
+
   /** The most that the agent has ever been sealed through. */
   public long sealedThroughMs(int agent) {
     return coverage.sealed(agent).throughMs();

@@ -157,6 +157,10 @@ final class PlaceDeciderRunner {
     readingBack.remove(i);
   }
 
+  boolean hasForeseen() {
+    return !foreseen.isEmpty();
+  }
+
   /** Adds the Violations that were proved ahead of a window that begins. */
   void begin(long window, List<Verdict> records) {
     foreseen.stream().forEach(i -> placeDeciders.get(i).begin(window, records));

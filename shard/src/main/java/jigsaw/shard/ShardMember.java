@@ -1,5 +1,6 @@
 package jigsaw.shard;
 
+import jigsaw.shard.state.WindowStarts;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -80,6 +81,7 @@ public final class ShardMember implements StateMachine {
   private final Stripes stripes;
   private final Ledger ledger;
   private final ShardHead head;
+  private final WindowStarts windowStarts;
   private final StateLoop stateLoop;
 
   /** Only {@link #stateLoop} may touch it, but for its methods that say otherwise. */
@@ -126,6 +128,7 @@ public final class ShardMember implements StateMachine {
     ledger = new Ledger(host.disk(Ledger.folderOf(shard)), writeDelay::write);
     state = new ShardState(shard, origin, known, ledger);
     head = new ShardHead(state.head());
+    windowStarts = new WindowStarts(group.loop(), head);
     stateLoop = new StateLoop(group.loop(), host.newWorker("state-" + shard), state);
     lost = new LostPositions(peers, shard, group.loop(), head.tail(), start);
     progressTokens = new ProgressTokens(peers, shard, group.loop(), head, start);
@@ -304,6 +307,11 @@ public final class ShardMember implements StateMachine {
   @Override
   public void apply(long index, byte[] entry, Runnable applied) {
     stateLoop.follow(head, entry, queries::afterEntries, applied);
+  }
+
+  @Override
+  public long holdMicros(byte[] entry) {
+    return stateLoop.holdMicros(head, windowStarts, entry);
   }
 
   @Override

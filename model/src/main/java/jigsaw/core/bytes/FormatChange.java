@@ -31,6 +31,8 @@ public enum FormatChange {
   MATCHED_RULES(4),
   /** A region tells its neighbours which shared places have too many agents to hint. */
   CROWDED_PLACES(4),
+  /** A shard may commit a window's start a moment early, and its members wait for that time. */
+  EARLY_WINDOW_STARTS(4),
   /** The news of an incident is numbered by its time, and saved incidents keep those numbers. */
   TIMED_NEWS(4),
   /** A marker may list the actions that its log accounts for. */

@@ -97,6 +97,7 @@ final class Applier implements io.microraft.statemachine.StateMachine {
   private boolean delivering;
   private long waitingBytes;
   private boolean sliceScheduled;
+  private boolean held;
   private TargetMembers goal = TargetMembers.NONE;
 
   /** The pieces so far of a large entry. */
@@ -200,7 +201,7 @@ final class Applier implements io.microraft.statemachine.StateMachine {
       long restore = restoresBegun;
       machine.restore(restoring, () -> tasks.execute(() -> complete(restore)));
     }
-    if (ready() && !waiting.isEmpty() && (all || !sliceScheduled)) {
+    if (ready() && !held && !waiting.isEmpty() && (all || !sliceScheduled)) {
       delivering = true;
       applySlice(all);
       delivering = false;
@@ -212,6 +213,12 @@ final class Applier implements io.microraft.statemachine.StateMachine {
   private void applySlice(boolean all) {
     long startNanos = parts.loop().monotonicNanos();
     for (int applied = 1; !waiting.isEmpty() && applyingIndex == NO_INDEX; applied++) {
+      long holdMicros = machine.holdMicros(waiting.getFirst().data);
+      if (holdMicros > 0) {
+        held = true;
+        parts.loop().schedule(holdMicros, () -> tasks.runNow(() -> held = false));
+        return;
+      }
       applyNext();
       boolean spent =
           applied >= SLICE_ENTRIES || parts.loop().monotonicNanos() - startNanos > SLICE_NANOS;

@@ -24,6 +24,15 @@ public interface StateMachine {
     applied.run();
   }
 
+  /**
+   * Lets the machine put off the next committed entry, and so all later ones, for a moment.
+   *
+   * @return when to ask again, or 0 if the entry is to be applied now
+   */
+  default long holdMicros(byte[] entry) {
+    return 0;
+  }
+
   /** Ends a run of entries that were committed together, before their proposers are told. */
   default void afterEntries() {}
 

@@ -1,5 +1,7 @@
 package jigsaw.shard.commit;
 
+import jigsaw.shard.state.WindowStarts;
+import jigsaw.core.bytes.FormatChange;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
@@ -40,7 +42,6 @@ public final class Leadership {
 
   private static final long MAX_SLEEP_MS = 100;
   private static final long NO_ROOM_MS = 10;
-  private static final long POLL_MICROS = 100;
 
   /**
    * Deciding a slice holds the loop, so each round gives an urgent entry this long to be committed.
@@ -264,7 +265,7 @@ public final class Leadership {
       return;
     }
     openBorderIfRegional();
-    long nowMs = timeMs();
+    long nowMs = decidingTimeMs();
     if (proposedTimeMs > 0 && nowMs - proposedTimeMs > LostPositions.LEAP_MS) {
       // The feed must skip before its next record.
       onFailure.run();
@@ -295,6 +296,7 @@ public final class Leadership {
     }
     long sliceMs = sliceIsScheduled ? RoutineQueue.NEVER : goOnWithRound(nowMs);
     long dueMs = state.latestDecider().nextDueMs();
+    dueMs = Math.min(dueMs, earlyStartMs() - WindowStarts.LEAD_MS);
     wakeBy(Math.min(sliceMs, dueMs > nowMs ? dueMs : Long.MAX_VALUE), nowMs);
   }
 
@@ -421,6 +423,21 @@ public final class Leadership {
     return clock.isAgreed() ? Math.max(0, clock.nowMs()) : 0;
   }
 
+  /** The same, or a window's start during the moment before it. See {@link WindowStarts}. */
+  private long decidingTimeMs() {
+    long nowMs = timeMs();
+    long startMs = proposedTimeMs > nowMs ? proposedTimeMs : earlyStartMs();
+    return nowMs > 0 && startMs > nowMs && startMs - nowMs <= WindowStarts.LEAD_MS
+        ? startMs
+        : nowMs;
+  }
+
+  private long earlyStartMs() {
+    return FormatChange.EARLY_WINDOW_STARTS.isInUse()
+        ? state.latestDecider().carriesOnAtMs()
+        : Long.MAX_VALUE;
+  }
+
   private void wake() {
     if (!ended) {
       alarmForMs = Long.MAX_VALUE;
@@ -439,11 +456,11 @@ public final class Leadership {
       alarm.cancel();
     }
     alarmForMs = wakeMs;
-    long delayMicros = (alarmForMs - nowMs) * 1000;
-    if (alarmForMs == state.latestDecider().nextDueMs()) {
-      // The clock gives whole milliseconds, and Violations wait for a window's first.
-      delayMicros = Math.max(delayMicros - 1000, POLL_MICROS);
-    }
+    // Violations may wait for a window's first instant.
+    long delayMicros =
+        alarmForMs == state.latestDecider().nextDueMs()
+            ? WindowStarts.microsUntil(alarmForMs, nowMs)
+            : (alarmForMs - nowMs) * 1000;
     alarm = loop.schedule(delayMicros, this::wake);
   }
 }

@@ -1,5 +1,6 @@
 package jigsaw.shard.state;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -40,6 +41,10 @@ public final class StateLoop implements Executor {
   private int lingeringBytes;
   private Loop.Timer passing = () -> {};
 
+  // The entry that was read last, so that holding it and following it share that work.
+  private byte[] lastEntry = {};
+  private @Nullable StoredDecision lastBatch;
+
   /** The tasks that wait while the decider is lent out. The state's loop owns them. */
   private final Deque<Runnable> waiting = new ArrayDeque<>();
 
@@ -73,8 +78,8 @@ public final class StateLoop implements Executor {
    * is not a batch goes to the state first, and then {@code shown} runs too.
    */
   public void follow(ShardHead head, byte[] entry, Runnable shown, Runnable applied) {
-    StoredDecision stored = head.hasDecisions() ? Decision.parse(entry) : null;
-    if (stored != null && stored.hasBatch()) {
+    StoredDecision stored = batchIn(entry, head);
+    if (stored != null) {
       if (head.follow(stored)) {
         append(entry);
       }
@@ -92,6 +97,25 @@ public final class StateLoop implements Executor {
                 applied.run();
               });
         });
+  }
+
+  /** See {@link WindowStarts#holdMicros}. */
+  public long holdMicros(ShardHead head, WindowStarts starts, byte[] entry) {
+    StoredDecision stored = batchIn(entry, head);
+    return stored == null ? 0 : starts.holdMicros(stored.getTimeMs());
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Raft gives the same array for both steps.
+  private @Nullable StoredDecision batchIn(byte[] entry, ShardHead head) {
+    if (!head.hasDecisions()) {
+      return null;
+    }
+    if (entry != lastEntry) {
+      StoredDecision stored = Decision.parse(entry);
+      lastEntry = entry;
+      lastBatch = stored.hasBatch() ? stored : null;
+    }
+    return lastBatch;
   }
 
   /** Encodes the state in slices. {@code taken} runs on the state's loop. */

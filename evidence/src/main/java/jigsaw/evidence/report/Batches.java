@@ -12,30 +12,35 @@ import jigsaw.core.report.Report;
  *
  * <p>Coverage leaves last in its batch, and a batch is closed only once the one before has left. So
  * coverage follows every fact that was given before it. It does not wait for later facts, which
- * never stop coming while a shard is behind. Those of the live windows may still pass it.
+ * never stop coming while a shard is behind. Pieces, and all facts of the live windows, may still
+ * pass it, by joining the closed batch.
  */
 final class Batches {
-  /** Live facts that pass a closed batch leave one part in so many of each report to it. */
-  private static final int CLOSED_SHARE_DIVISOR = 4;
+  /**
+   * For each fact that has passed, so many items leave before any more may pass. A total is raised
+   * again and again, so with no such bound a slow shard would get little else.
+   */
+  private static final int TAKEN_PER_PASSED = 4;
+
+  /** Of each kind at a time, so that passing holds the stripe for under a millisecond. */
+  private static final int MOST_PASSING = 2048;
 
   /** They pass no more often than this, so that they have time to merge. */
   private static final long PASS_EVERY_MS = 100;
 
   private static final long NOT_DUE = Long.MAX_VALUE;
 
-  private final WindowRanks windows;
   private WindowedOutbox open;
   private WindowedOutbox closed;
   private long openDueMs = NOT_DUE;
   private long closedDueMs;
 
-  /** How many of the open batch's live facts may pass the closed one. */
-  private int passing;
+  /** How many items must leave before the next facts may pass. */
+  private int owedItems;
 
   private long passedMs = Long.MIN_VALUE / 2;
 
   Batches(WindowRanks windows) {
-    this.windows = windows;
     open = new WindowedOutbox(windows);
     closed = new WindowedOutbox(windows);
   }
@@ -49,9 +54,12 @@ final class Batches {
     if (!open.isEmpty()) {
       openDueMs = Math.min(openDueMs, nowMs);
     }
-    if (!closed.isEmpty() && nowMs - passedMs >= PASS_EVERY_MS) {
+    if (!closed.isEmpty() && owedItems == 0 && nowMs - passedMs >= PASS_EVERY_MS) {
       passedMs = nowMs;
-      passing = open.factsFrom(windows.firstLive());
+      int before = closed.size();
+      open.movePressingFacts(MOST_PASSING, closed);
+      owedItems = TAKEN_PER_PASSED * (closed.size() - before);
+      openDueMs = open.isEmpty() ? NOT_DUE : openDueMs;
     }
   }
 
@@ -72,12 +80,9 @@ final class Batches {
       open = emptied;
       closedDueMs = openDueMs;
       openDueMs = NOT_DUE;
-      passing = 0;
-    } else if (passing > 0) {
-      int most = Math.min(passing, mostItems - Math.ceilDiv(mostItems, CLOSED_SHARE_DIVISOR));
-      passing -= open.drainFacts(windows.firstLive(), most, closed::add);
-      openDueMs = open.isEmpty() ? NOT_DUE : openDueMs;
+      owedItems = 0;
     }
+    owedItems = Math.max(0, owedItems - mostItems);
     return closed.take(mostItems);
   }
 

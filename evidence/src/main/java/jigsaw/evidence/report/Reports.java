@@ -302,8 +302,9 @@ public final class Reports implements FoldSink {
     }
   }
 
+  /** A backlog's urgent batch also raises many totals a little, and none of those made it urgent. */
   private boolean isUrgent(Fact fact) {
-    return urgent || hintedPlaces.isHot(fact.rule(), fact.place());
+    return (urgent && !(isFoldingBacklog() && fact.isMinor())) || hintedPlaces.isHot(fact.rule(), fact.place());
   }
 
   /** Returns the places that demand more than they did, whose waiting facts now leave at once. */
@@ -312,9 +313,9 @@ public final class Reports implements FoldSink {
     HotPlaces raised = hintedPlaces.setDemands(shard, demands, stripe.nowMs());
     if (!raised.isEmpty()) {
       streams.get(shard).batches.copyLiveFacts(raised, this::sendAhead);
-      urgent = true;
+      beginFolding(true, stripe.loop().wallMs());
       sinks.forEach(sink -> sink.sendFactsOf(raised));
-      urgent = false;
+      endFolding();
     }
     return raised;
   }
@@ -327,6 +328,17 @@ public final class Reports implements FoldSink {
   /** Takes a fact that has been held back, and so is in no hurry. */
   void addToBatch(Fact fact) {
     streamOf(fact).batches.open().add(fact);
+  }
+
+  boolean isFoldingBacklog() {
+    return ageMs > LIVE_AGE_MS;
+  }
+
+  /** See {@link WindowedOutbox#addRepeat}. */
+  void addRepeat(Fact fact) {
+    ReportStream stream = streamOf(fact);
+    stream.batches.open().addRepeat(fact);
+    stream.hurryBatch();
   }
 
   private ReportStream streamOf(Fact fact) {

@@ -88,6 +88,8 @@ final class SquadReports implements FoldSink {
     if (reports.canWait(fact) && (!isTimed || FormatChange.HELD_TOTALS.isInUse())) {
       noteSighting(fact);
       (isTimed ? timed : held).fact(fact);
+    } else if (fact.kind() != Fact.NO_KIND && reports.isFoldingBacklog()) {
+      reports.addRepeat(fact);
     } else {
       fact(fact);
     }

@@ -143,6 +143,54 @@ class ReportStreamTest {
   }
 
   @Test
+  void anOldPiecePassesNewerTotals() {
+    add(5000, 0);
+    run(reports::sendBatch);
+    Fact piece = largeTotal(9999, 20);
+    reports.fact(piece);
+    world.runFor(Timings.REPORT_BATCH_MS);
+    run(reports::sendBatch);
+
+    acknowledgeAll();
+
+    assertThat(sentFacts()).contains(piece).hasSizeLessThan(1400);
+  }
+
+  @Test
+  void totalsThatKeepRisingLeaveMostOfASlowShardToTheBacklog() {
+    add(5000, 20);
+    run(reports::sendBatch);
+
+    for (int round = 0; round < 20; round++) {
+      add(CREDIT, 0);
+      world.runFor(Timings.REPORT_BATCH_MS);
+      run(reports::sendBatch);
+      acknowledgeAll();
+    }
+
+    long oldMs = world.wallMs() - 100_000;
+    assertThat(sentFacts())
+        .filteredOn(fact -> fact.throughMs() > oldMs)
+        .hasSizeBetween(4 * CREDIT, 6 * CREDIT);
+  }
+
+  @Test
+  void ofABacklogsUrgentBatchOnlyThePiecesGoAhead() {
+    Fact piece = largeTotal(9999, 2);
+    run(
+        () -> {
+          reports.beginFolding(true, piece.fromMs());
+          add(100, 2);
+          reports.fact(piece);
+          reports.endFolding();
+        });
+
+    assertThat(urgent)
+        .flatMap(sent -> Report.read(rulebook, new ByteReader(sent.report())).facts())
+        .containsExactly(piece);
+  }
+
+  @Test
   void aSlowLeaderIsNotSentWhatItHolds() {
     add(1000, 0);
     run(reports::sendBatch);
@@ -204,6 +252,10 @@ class ReportStreamTest {
   private Fact total(int squad, int windowsAgo) {
     long timeMs = world.wallMs() - windowsAgo * rulebook.mission().windowMs();
     return new SquadTotal(BUDGET_RULE, 0, squad, timeMs / 1000, 1, 0);
+  }
+
+  private Fact largeTotal(int squad, int windowsAgo) {
+    return new SquadTotal(BUDGET_RULE, 0, squad, total(squad, windowsAgo).fromMs() / 1000, 9, 9);
   }
 
   private void run(Runnable step) {

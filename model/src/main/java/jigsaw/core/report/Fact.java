@@ -31,6 +31,14 @@ public interface Fact {
     return 0;
   }
 
+  /**
+   * Whether it only adds a little to a sum, so that it takes many others to prove anything. That
+   * sets its order in a backlog, and no verdict.
+   */
+  default boolean isMinor() {
+    return false;
+  }
+
   /** Its pieces' kind, if more of that kind add nothing to the place while these count. */
   default int kind() {
     return NO_KIND;

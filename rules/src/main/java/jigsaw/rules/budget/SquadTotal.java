@@ -65,6 +65,11 @@ public record SquadTotal(
   }
 
   @Override
+  public boolean isMinor() {
+    return large == 0;
+  }
+
+  @Override
   public long heldUntilMs() {
     return fromMs() + SquadLeeway.HELD_MS;
   }

@@ -24,6 +24,9 @@ PHASES = {
 WINDOW_MS = 10_000
 AFTER_FAULT_MS = 10_000
 
+# A window's start is decided early: WindowStarts.LEAD_MS, and the clock's rounding.
+EARLY_MS = 11
+
 
 class Wait(NamedTuple):
     provable_ms: int
@@ -76,7 +79,7 @@ def shown_record(stamps: Stamps, place: int, provable_ms: int, shown_ms: float) 
     found = [
         one
         for one in stamps.violations.get(place, [])
-        if provable_ms - 1 <= one.decided.ms <= shown_ms and one.decided.first <= provable_ms
+        if provable_ms - EARLY_MS <= one.decided.ms <= shown_ms and one.decided.first <= provable_ms
     ]
     # A record of a leader that died before its commit is of no account if there is another.
     return min(

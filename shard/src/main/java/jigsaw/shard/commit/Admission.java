@@ -1,5 +1,10 @@
 package jigsaw.shard.commit;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import jigsaw.core.bytes.MalformedException;
 import java.util.List;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.Near;
@@ -14,46 +19,82 @@ import jigsaw.wire.report.ToShard;
  * What enters a shard under one leader, and in what order.
  *
  * <ol>
- *   <li>A stripe sends numbered reports only on {@link ReportCredit}, and {@link ReportSequencer}
- *       puts them in order. Urgent facts come beside them, with no order.
- *   <li>{@link Lookahead} weighs each live fact as it arrives. One that would show a Violation gets
+ *   <li>A stripe sends numbered reports only on {@link ReportCredit}. They are read a few at a
+ *       time, and {@link ReportSequencer} puts them in order. Urgent facts come beside them, with no order.
+ *   <li>{@link Lookahead} weighs each live fact as it arrives, urgent ones first. One that would show a Violation gets
  *       an entry at once.
  *   <li>All input waits in {@link RoutineQueue} for a slice, which takes urgent facts first.
  *   <li>Once a slice is committed, its reports are acknowledged, with the stripe's new credit.
  * </ol>
  */
 final class Admission {
+  private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
+
+  /** So much of the reports is read between two looks at the sockets. It is about 150 facts. */
+  private static final int READ_BYTES = 1024;
+
+  private static final int MOST_UNREAD_BYTES = 64 << 20;
+
   // What a message costs the leader before it is decided, for the simulation's count.
   private static final int MESSAGE_UNITS = 8;
   private static final int READ_PER_UNIT = 4;
 
-  final Lookahead lookahead;
+  private record Unread(Source source, ToShard.Numbered sent) {
+    int bytes() {
+      return sent.report().length + ReportSequencer.OVERHEAD_BYTES;
+    }
+  }
+
   final RoutineQueue routine;
 
+  private final Lookahead lookahead;
   private final LeaderState state;
   private final Loop loop;
   private final InputReader input;
   private final ReportCredit credit;
   private final ReportSequencer sequencer;
+  private final Deque<Unread> unread = new ArrayDeque<>();
+  private long unreadBytes;
   private long inFlightWeight;
 
   /** The shard's time at the latest arrival. */
   private long nowMs;
 
-  Admission(int shard, LeaderState state, Stripes stripes, Loop loop) {
+  Admission(int shard, LeaderState state, Stripes stripes, Loop loop, Lookahead lookahead) {
     this.state = state;
     this.loop = loop;
     input = new InputReader(state);
-    lookahead = new Lookahead(state, loop);
+    this.lookahead = lookahead;
     routine = new RoutineQueue(state);
     credit = new ReportCredit(state.pace(), loop.monotonicNanos());
     sequencer = new ReportSequencer(shard, input, state, stripes, credit, this::takeInOrder);
   }
 
-  void offer(Source source, ToShard.Numbered sent, long timeMs) {
+  void offer(Source source, ToShard.Numbered sent) {
+    // A stripe sends again what is dropped here. Credit keeps an honest one far below the bound.
+    if (unreadBytes < MOST_UNREAD_BYTES) {
+      unread.add(new Unread(source, sent));
+      unreadBytes += unread.getLast().bytes();
+    }
+  }
+
+  boolean hasUnread() {
+    return !unread.isEmpty();
+  }
+
+  /** Reads a few reports. One acknowledgement can bring a whole credit's worth of them at once. */
+  void readSome(long timeMs) {
     nowMs = timeMs;
-    credit.onReport(source, sent.wantsCredit(), loop.monotonicNanos());
-    sequencer.offer(source, sent);
+    for (long leastBytes = unreadBytes - READ_BYTES; hasUnread() && unreadBytes > leastBytes; ) {
+      Unread next = unread.remove();
+      unreadBytes -= next.bytes();
+      credit.onReport(next.source, next.sent.wantsCredit(), loop.monotonicNanos());
+      try {
+        sequencer.offer(next.source, next.sent);
+      } catch (MalformedException e) {
+        LOG.warn("dropped a report from node {}: {}", next.source.node(), e.getMessage());
+      }
+    }
   }
 
   void offer(ToShard.Urgent sent, long timeMs) {
@@ -63,7 +104,7 @@ final class Admission {
     }
     Report news = newsIn(input.report(sent));
     if (!news.isEmpty()) {
-      lookahead.add(news, routine.addAhead(news, nowMs), nowMs);
+      lookahead.addUrgent(news, routine.addAhead(news, nowMs), nowMs);
       // The lookahead does not judge earlier windows, so such a fact must not linger.
       long presentMs = mission().startOf(mission().windowOf(nowMs));
       if (hasForeign(news.facts())
@@ -74,7 +115,8 @@ final class Admission {
   }
 
   void offer(Import part, long timeMs) {
-    lookahead.add(part.report(), routine.add(part, timeMs), timeMs);
+    // The other region has given it its turn already, and nothing says which facts were urgent.
+    lookahead.addUrgent(part.report(), routine.add(part, timeMs), timeMs);
   }
 
   /** Whether the shard has committed that much of a stream. */
@@ -93,7 +135,6 @@ final class Admission {
 
   void committed(RoutineQueue.Slice slice) {
     inFlightWeight -= slice.weight();
-    routine.applied(slice);
     sequencer.onCommitted(slice.reports());
     if (!slice.reports().isEmpty()) {
       loop.execute(sequencer::acknowledgeCommitted);

@@ -1,6 +1,6 @@
 package jigsaw.shard.commit;
 
-/** One message's stay with the leader. It lets all its facts be forgotten in one step. */
+/** One input that has reached the leader, and whether a slice has taken it into the draft yet. */
 final class Arrival {
-  boolean committed;
+  boolean decided;
 }

@@ -33,19 +33,19 @@ final class InputQueue<T> {
     return items;
   }
 
-  /** Removes the first, and adds its arrival to the list. */
-  T remove(List<Arrival> arrivals) {
+  /** Removes the first, for a slice that is about to be decided. */
+  T remove() {
     Queued<T> first = waiting.remove();
     items -= first.items;
-    arrivals.add(first.arrival);
+    first.arrival.decided = true;
     return first.input;
   }
 
   /** The same until it has removed so many items, or all. */
-  List<T> take(long room, List<Arrival> arrivals) {
+  List<T> take(long room) {
     List<T> taken = new ArrayList<>();
     for (long leastItems = items - room; !isEmpty() && items > leastItems; ) {
-      taken.add(remove(arrivals));
+      taken.add(remove());
     }
     return taken;
   }

@@ -32,7 +32,7 @@ final class LeaderNotices {
   private final Stripes stripes;
   private final Lookahead lookahead;
 
-  /** What uncommitted facts have made places demand, until committed state can say so. */
+  /** What facts that wait for a slice have made places demand, until the draft can say so. */
   private final Map<Long, Long> heated = new HashMap<>();
 
   private @Nullable Crossing crossing;
@@ -80,7 +80,7 @@ final class LeaderNotices {
       refreshAtNanos = nowNanos + REFRESH_NANOS;
       stripes.send(everyStripe, leader);
     }
-    heated.keySet().removeIf(place -> !lookahead.hasUncommitted(place));
+    heated.keySet().removeIf(place -> !lookahead.hasUndecided(place));
     hot = state.latestDecider().hints().demands();
     HotPlaces nowFull = state.latestDecider().hints().fullPlaces();
     if (crossing != null) {

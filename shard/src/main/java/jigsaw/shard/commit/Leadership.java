@@ -48,6 +48,11 @@ public final class Leadership {
    */
   private static final long RIGHT_OF_WAY_MS = 4;
 
+  /** On a slow or starved thread it gets the time of so many slices, if that is more. */
+  private static final long RIGHT_OF_WAY_SLICES = 3;
+
+  private static final long MOST_RIGHT_OF_WAY_MS = 100;
+
   private static final long NOT_YIELDING = Long.MAX_VALUE;
 
   private record Proposal(Entry entry, RoutineQueue.@Nullable Slice slice, long atNanos) {}
@@ -79,6 +84,7 @@ public final class Leadership {
 
   private int roundSlices;
   private long roundNanos;
+  private long lastSliceMs;
   private boolean upkeepIsDue;
   private boolean sliceIsScheduled;
   private long proposedTimeMs;
@@ -118,10 +124,10 @@ public final class Leadership {
     this.shard = self.shard();
     this.term = self.term();
     this.input = new InputReader(state);
-    this.admission = new Admission(shard, state, stripes, loop);
-    this.lookahead = admission.lookahead;
-    this.routine = admission.routine;
     this.eventRequester = new EventRequester(shard, state, stripes, loop, this::askGuests);
+    this.lookahead = new Lookahead(state, loop, this::heat, eventRequester::askEarly);
+    this.admission = new Admission(shard, state, stripes, loop, lookahead);
+    this.routine = admission.routine;
     this.archiveReads =
         new ArchiveReads(
             state, loop, proposer.onceStored(), archive, this::considerSoon, group::handOver);
@@ -185,6 +191,10 @@ public final class Leadership {
     }
   }
 
+  private void heat(long place, long demand) {
+    notices.heat(place, demand);
+  }
+
   private void askGuests(EventRequest request) {
     if (crossing != null) {
       crossing.ask(request);
@@ -207,7 +217,7 @@ public final class Leadership {
     }
     switch (message) {
       case ToShard.Numbered sent -> {
-        admission.offer(new Source(node, sent.stripe()), sent, timeMs());
+        admission.offer(new Source(node, sent.stripe()), sent);
         considerSoon();
       }
       case ToShard.Urgent sent -> {
@@ -271,7 +281,11 @@ public final class Leadership {
       onFailure.run();
       return;
     }
-    lookahead.weigh(nowMs, notices::heat, eventRequester::askEarly);
+    lookahead.weighUrgent(nowMs);
+    if (!lookahead.hasUrgent() && !sliceIsScheduled && !isYielding(nowMs)) {
+      admission.readSome(nowMs);
+      lookahead.weighSomeRoutine(nowMs);
+    }
     if (urgentInFlight < MAX_URGENT_IN_FLIGHT
         && (lookahead.hasUrgent()
             || !eventRequester.urgent.isEmpty()
@@ -313,31 +327,43 @@ public final class Leadership {
 
   /** Decides one slice if that is due, and returns when to look again. */
   private long goOnWithRound(long nowMs) {
-    if (urgentInFlight > 0 && nowMs > 0 && nowMs < yieldingSinceMs(nowMs) + RIGHT_OF_WAY_MS) {
+    if (isYielding(nowMs)) {
       return nowMs + 1;
+    }
+    if (admission.hasUnread()) {
+      return goOnAfterSockets();
     }
     if (proposer.hasRoom() && nowMs >= routine.dueMs(nowMs)) {
       roundNanos = roundSlices++ == 0 ? loop.monotonicNanos() : roundNanos;
+      long startNanos = loop.monotonicNanos();
       boolean showsBreach = decideSlice(nowMs);
+      lastSliceMs = (loop.monotonicNanos() - startNanos) / 1_000_000;
       if (showsBreach
           || roundSlices >= ROUND_SLICES
           || loop.monotonicNanos() - roundNanos >= ROUND_NANOS
           || nowMs < routine.dueMs(nowMs)) {
         endRound();
       }
-      sliceIsScheduled = true;
-      // A timer and not a task: a loop may run all its tasks before it next reads a socket.
-      loop.schedule(
-          1,
-          () -> {
-            sliceIsScheduled = false;
-            considerSoon();
-          });
-      return RoutineQueue.NEVER;
+      return goOnAfterSockets();
     }
     endRound();
+    if (lookahead.hasUnweighed()) {
+      return goOnAfterSockets();
+    }
     // A commit brings the next look, unless it is this member's own state that is behind.
     return proposer.hasRoom() ? routine.dueMs(nowMs) : nowMs + NO_ROOM_MS;
+  }
+
+  private long goOnAfterSockets() {
+    sliceIsScheduled = true;
+    // A timer and not a task: a loop may run all its tasks before it next reads a socket.
+    loop.schedule(
+        1,
+        () -> {
+          sliceIsScheduled = false;
+          considerSoon();
+        });
+    return RoutineQueue.NEVER;
   }
 
   private void endRound() {
@@ -348,9 +374,12 @@ public final class Leadership {
     proposer.send();
   }
 
-  private long yieldingSinceMs(long nowMs) {
+  private boolean isYielding(long nowMs) {
+    if (urgentInFlight == 0 || nowMs == 0) {
+      return false;
+    }
     yieldedMs = Math.min(yieldedMs, nowMs);
-    return yieldedMs;
+    return nowMs < yieldedMs + Math.clamp(RIGHT_OF_WAY_SLICES * lastSliceMs, RIGHT_OF_WAY_MS, MOST_RIGHT_OF_WAY_MS);
   }
 
   private boolean timeIsDue(long nowMs) {

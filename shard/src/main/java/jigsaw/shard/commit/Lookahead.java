@@ -18,35 +18,40 @@ import jigsaw.core.report.Report;
 import jigsaw.core.rule.PlaceState;
 import jigsaw.core.spec.Mission;
 import jigsaw.decide.settle.Forecast;
-import jigsaw.decide.urgency.Hints;
 import jigsaw.host.Loop;
 import jigsaw.shard.state.Entry;
 
 /**
- * Weighs the live windows' facts as they reach the leader, before they are committed. They are
+ * Weighs the live windows' facts as they reach the leader, before they are decided. They are
  * durable at their squad already, so a hint or an event request may rest on them, though no verdict
  * may. Those that would show a Violation get an entry at once, and the rest wait for their slice.
  */
 final class Lookahead {
   /**
    * A place is weighed by its latest facts, so that no backlog makes a look dearer. The earlier
-   * ones are nearest to their commit, and are judged then.
+   * ones are nearest to their slice, and are judged then.
    */
   private static final int MOST_WEIGHED = 256;
 
   /** An urgent entry stays small. Another follows it at once with the rest. */
   private static final int MOST_URGENT = 256;
 
+  /** So many places with routine facts are weighed between two looks at the sockets. */
+  private static final int ROUTINE_PLACES = 128;
+
   /** For the simulation's count. Most looks end after a glance at each fact. */
   private static final int WEIGHED_PER_UNIT = 4;
 
-  /** One place's latest facts. Committed ones are dropped when the place is next looked at. */
+  /** One place's latest facts. Decided ones are dropped when the place is next looked at. */
   private static final class Pending {
     final long key;
     Fact[] facts = new Fact[2];
     Arrival[] arrivals = new Arrival[2];
     int size;
-    boolean unweighed;
+
+    // Whether it is in each of the two lists of places to weigh.
+    boolean hasUrgentNews;
+    boolean hasRoutineNews;
 
     /** From when it is picked for an urgent entry until that is committed. */
     boolean sentAhead;
@@ -57,9 +62,9 @@ final class Lookahead {
 
     void add(Fact fact, Arrival arrival) {
       if (size == facts.length) {
-        keepUncommittedFrom(0);
+        keepUndecidedFrom(0);
         if (size > MOST_WEIGHED * 3 / 4) {
-          keepUncommittedFrom(size - MOST_WEIGHED / 2);
+          keepUndecidedFrom(size - MOST_WEIGHED / 2);
         } else if (size > facts.length / 2 && facts.length < MOST_WEIGHED) {
           facts = Arrays.copyOf(facts, 2 * facts.length);
           arrivals = Arrays.copyOf(arrivals, facts.length);
@@ -69,15 +74,15 @@ final class Lookahead {
       arrivals[size++] = arrival;
     }
 
-    List<Fact> uncommitted() {
-      keepUncommittedFrom(0);
+    List<Fact> undecided() {
+      keepUndecidedFrom(0);
       return Arrays.asList(Arrays.copyOf(facts, size));
     }
 
-    private void keepUncommittedFrom(int first) {
+    private void keepUndecidedFrom(int first) {
       int kept = 0;
       for (int i = first; i < size; i++) {
-        if (!arrivals[i].committed) {
+        if (!arrivals[i].decided) {
           facts[kept] = facts[i];
           arrivals[kept++] = arrivals[i];
         }
@@ -88,18 +93,36 @@ final class Lookahead {
 
   private final LeaderState state;
   private final Loop loop;
+  private final BiConsumer<Long, Long> hot;
+  private final Consumer<EventRequest> requestEvents;
   private final List<Pending[]> byRule = new ArrayList<>();
-  private final List<Pending> unweighed = new ArrayList<>();
+  private final List<Pending> withUrgentNews = new ArrayList<>();
+  private final List<Pending> withRoutineNews = new ArrayList<>();
   private final Deque<List<Fact>> proving = new ArrayDeque<>();
   private final Deque<Breach> urgentBreaches = new ArrayDeque<>();
 
-  Lookahead(LeaderState state, Loop loop) {
+  /** It gives the hot places with their demands, and the totals that need their events named. */
+  Lookahead(
+      LeaderState state,
+      Loop loop,
+      BiConsumer<Long, Long> hot,
+      Consumer<EventRequest> requestEvents) {
+    this.hot = hot;
+    this.requestEvents = requestEvents;
     this.loop = loop;
     this.state = state;
   }
 
-  /** Takes a report without what committed state has already. */
+  /** Takes a report without what the draft has already. */
   void add(Report news, Arrival arrival, long nowMs) {
+    add(news, arrival, nowMs, false);
+  }
+
+  void addUrgent(Report news, Arrival arrival, long nowMs) {
+    add(news, arrival, nowMs, true);
+  }
+
+  private void add(Report news, Arrival arrival, long nowMs, boolean urgent) {
     if (!news.breaches().isEmpty()) {
       news.breaches().stream()
           .filter(state.latestDecider().view()::isUrgent)
@@ -111,37 +134,60 @@ final class Lookahead {
       if (!(fact instanceof Near) && fact.throughMs() >= liveFromMs) {
         Pending place = pendingAt(fact.rule(), fact.place());
         place.add(fact, arrival);
-        if (!place.unweighed) {
-          place.unweighed = true;
-          unweighed.add(place);
+        if (urgent && !place.hasUrgentNews) {
+          place.hasUrgentNews = true;
+          withUrgentNews.add(place);
+        } else if (!urgent && !place.hasRoutineNews) {
+          place.hasRoutineNews = true;
+          withRoutineNews.add(place);
         }
       }
     }
   }
 
-  /** Gives the hot places with their demands, and the totals that need their events named. */
-  void weigh(long nowMs, BiConsumer<Long, Long> hot, Consumer<EventRequest> requestEvents) {
-    Hints hints = state.latestDecider().hints();
-    for (Pending place : unweighed) {
-      place.unweighed = false;
-      List<Fact> facts = place.uncommitted();
-      if (facts.isEmpty()) {
-        continue;
-      }
-      loop.worked(facts.size() / WEIGHED_PER_UNIT);
-      Forecast forecast = hints.forecast(facts, nowMs);
-      if (forecast.demand() != Demands.NO_DEMAND) {
-        hot.accept(place.key, forecast.demand());
-      }
-      for (PlaceState.Finding finding : forecast.findings()) {
-        switch (finding) {
-          case PlaceState.Proved _ -> sendAhead(place, proving::add);
-          case PlaceState.Undecided(EventRequest details) -> requestEvents.accept(details);
-          case PlaceState.Counted(EventRequest eventRequest) -> requestEvents.accept(eventRequest);
-        }
+  void weighUrgent(long nowMs) {
+    for (Pending place : withUrgentNews) {
+      place.hasUrgentNews = false;
+      weigh(place, nowMs);
+    }
+    withUrgentNews.clear();
+  }
+
+  /**
+   * Weighs some of the places that have had routine facts. The latest go first, since in a backlog
+   * a slice is about to take the others.
+   */
+  void weighSomeRoutine(long nowMs) {
+    for (int left = ROUTINE_PLACES; left > 0 && hasUnweighed(); ) {
+      Pending place = withRoutineNews.removeLast();
+      place.hasRoutineNews = false;
+      left -= weigh(place, nowMs) ? 1 : 0;
+    }
+  }
+
+  boolean hasUnweighed() {
+    return !withRoutineNews.isEmpty();
+  }
+
+  /** Returns false if all its facts have been decided meanwhile. */
+  private boolean weigh(Pending place, long nowMs) {
+    List<Fact> facts = place.undecided();
+    if (facts.isEmpty()) {
+      return false;
+    }
+    loop.worked(facts.size() / WEIGHED_PER_UNIT);
+    Forecast forecast = state.latestDecider().hints().forecast(facts, nowMs);
+    if (forecast.demand() != Demands.NO_DEMAND) {
+      hot.accept(place.key, forecast.demand());
+    }
+    for (PlaceState.Finding finding : forecast.findings()) {
+      switch (finding) {
+        case PlaceState.Proved _ -> sendAhead(place, proving::add);
+        case PlaceState.Undecided(EventRequest details) -> requestEvents.accept(details);
+        case PlaceState.Counted(EventRequest eventRequest) -> requestEvents.accept(eventRequest);
       }
     }
-    unweighed.clear();
+    return true;
   }
 
   boolean hasUrgent() {
@@ -162,8 +208,8 @@ final class Lookahead {
     return new Report(facts, List.of(), breaches, List.of());
   }
 
-  boolean hasUncommitted(long place) {
-    return !pendingAt(HotPlaces.ruleOf(place), HotPlaces.placeOf(place)).uncommitted().isEmpty();
+  boolean hasUndecided(long place) {
+    return !pendingAt(HotPlaces.ruleOf(place), HotPlaces.placeOf(place)).undecided().isEmpty();
   }
 
   void committed(Entry urgent) {
@@ -171,7 +217,7 @@ final class Lookahead {
   }
 
   private static void sendAhead(Pending place, Consumer<List<Fact>> entry) {
-    List<Fact> facts = place.sentAhead ? List.of() : place.uncommitted();
+    List<Fact> facts = place.sentAhead ? List.of() : place.undecided();
     if (!facts.isEmpty()) {
       place.sentAhead = true;
       entry.accept(facts);

@@ -22,7 +22,7 @@ final class ReportSequencer {
   /** Each source has its own bound, so that a busy one cannot starve the others. */
   private static final int MAX_BYTES_EACH = 4 << 20;
 
-  private static final int OVERHEAD_BYTES = 64;
+  static final int OVERHEAD_BYTES = 64;
 
   /** A report that waits for an entry, with the bytes and the weight that it was sent with. */
   record Waiting(Entry.StreamReport report, int bytes, int weight) {

@@ -72,7 +72,6 @@ final class RoutineQueue {
       Report ahead,
       List<ReportSequencer.Waiting> reports,
       List<Import> imports,
-      List<Arrival> arrivals,
       long workUnits,
       TaskScope scope) {
     /** That of all it has from the stripes. */
@@ -192,13 +191,12 @@ final class RoutineQueue {
   Slice take(long nowMs, long quickestCommitNanos) {
     long items = state.pace().items(quickestCommitNanos);
     long waitedItems = waitingItems();
-    List<Arrival> arrivals = new ArrayList<>();
-    Report urgent = joined(ahead.take(items, arrivals));
+    Report urgent = joined(ahead.take(items));
     // A report's acknowledgement gives its stripe room for more urgent facts, so none may be left.
     long room = Math.max(1, items - (waitedItems - waitingItems()));
     List<ReportSequencer.Waiting> taken =
-        ahead.isEmpty() ? takeReports(room, quickestCommitNanos, arrivals) : List.of();
-    List<Import> imported = takeImports(items, waitedItems - waitingItems(), arrivals);
+        ahead.isEmpty() ? takeReports(room, quickestCommitNanos) : List.of();
+    List<Import> imported = takeImports(items, waitedItems - waitingItems());
     inputDueMs = waitingItems() == 0 ? NEVER : 0;
     long workUnits = 0;
     boolean onlyJudges = false;
@@ -215,27 +213,27 @@ final class RoutineQueue {
         !lateMarkers.holdsUnknowns(nowMs)
             && (nowMs >= callingUntilMs || state.pace().announcingNanos() < allowanceEndNanos);
     TaskScope scope = new TaskScope(nowMs >= markersEndMs(nowMs), announces && !onlyJudges);
-    return new Slice(urgent, taken, imported, arrivals, workUnits, scope);
+    return new Slice(urgent, taken, imported, workUnits, scope);
   }
 
   /**
    * The stripes and other regions have equal shares, so that neither's backlog starves the other. A
    * part may be far larger than a slice, so the slices after it make up for that.
    */
-  private List<Import> takeImports(long items, long ofStripes, List<Arrival> arrivals) {
+  private List<Import> takeImports(long items, long ofStripes) {
     importedBeyondShare = hasReports() ? Math.max(0, importedBeyondShare - ofStripes) : 0;
     if (importedBeyondShare > 0) {
       return List.of();
     }
     long waitedItems = waitingItems();
-    List<Import> imported = importsAhead.take(items, arrivals);
-    imported.addAll(imports.take(Math.max(1, items - (waitedItems - waitingItems())), arrivals));
+    List<Import> imported = importsAhead.take(items);
+    imported.addAll(imports.take(Math.max(1, items - (waitedItems - waitingItems()))));
     importedBeyondShare = waitedItems - waitingItems();
     return imported;
   }
 
   private List<ReportSequencer.Waiting> takeReports(
-      long room, long quickestCommitNanos, List<Arrival> arrivals) {
+      long room, long quickestCommitNanos) {
     List<ReportSequencer.Waiting> taken = new ArrayList<>();
     long leastItems = reports.items() - room;
     long doubtsLeft = state.pace().doubts(quickestCommitNanos);
@@ -244,7 +242,7 @@ final class RoutineQueue {
         && reports.items() > leastItems
         && bytes < ENTRY_BYTES
         && doubtsLeft > 0) {
-      taken.add(reports.remove(arrivals));
+      taken.add(reports.remove());
       bytes += taken.getLast().bytes();
       doubtsLeft -= taken.getLast().report().report().doubts().size();
     }
@@ -259,11 +257,6 @@ final class RoutineQueue {
       breaches.addAll(one.breaches());
     }
     return new Report(facts, List.of(), breaches, List.of());
-  }
-
-  void applied(Slice slice) {
-
-    slice.arrivals.forEach(arrival -> arrival.committed = true);
   }
 
   private long tasksDueMs(long nowMs) {

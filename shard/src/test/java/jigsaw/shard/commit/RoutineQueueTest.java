@@ -189,7 +189,6 @@ class RoutineQueueTest {
       while (nowMs >= queue.dueMs(nowMs)) {
         RoutineQueue.Slice slice = queue.take(nowMs, 0);
         decided.addAll(draft.decide(slice.toEntry(nowMs, List.of(), List.of())).records());
-        queue.applied(slice);
       }
     }
 

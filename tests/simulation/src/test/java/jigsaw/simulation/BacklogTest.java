@@ -33,7 +33,10 @@ class BacklogTest {
     Outcome small = run(new March.Backlog(false, urgentBacklog));
     Outcome large = run(new March.Backlog(true, urgentBacklog));
 
-    assertThat(large.mostWorkAhead).isLessThan(2 * small.mostWorkAhead);
+    // The small backlog is over before more than a cell or two are entered, so its own figure is a
+    // matter of luck. Both are held to the same few slices, at most a tenth of the large backlog.
+    assertThat(List.of(small.mostWorkAhead, large.mostWorkAhead))
+        .allMatch(work -> work < (urgentBacklog ? 1400 : 700));
     assertThat(large.workPerFact).isLessThan(1.2 * small.workPerFact);
     // A fact is read, weighed and decided, and an urgent one twice. The tasks take a little more.
     assertThat(large.workPerFact).isLessThan(urgentBacklog ? 4 : 2);

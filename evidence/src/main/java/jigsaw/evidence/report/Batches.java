@@ -16,14 +16,14 @@ import jigsaw.core.report.Report;
  * pass it, by joining the closed batch.
  */
 final class Batches {
-  /**
-   * For each fact that has passed, so many items leave before any more may pass. A total is raised
-   * again and again, so with no such bound a slow shard would get little else.
-   */
-  private static final int TAKEN_PER_PASSED = 4;
+  /** Pieces that pass a closed batch get one part in so many of each report. */
+  private static final int PIECES_SHARE_DIVISOR = 2;
 
-  /** Of each kind at a time, so that passing holds the stripe for under a millisecond. */
-  private static final int MOST_PASSING = 2048;
+  /**
+   * The same for minor facts. A total is raised again and again, so with a larger share a slow
+   * shard would get little else.
+   */
+  private static final int MINOR_SHARE_DIVISOR = 4;
 
   /** They pass no more often than this, so that they have time to merge. */
   private static final long PASS_EVERY_MS = 100;
@@ -35,8 +35,9 @@ final class Batches {
   private long openDueMs = NOT_DUE;
   private long closedDueMs;
 
-  /** How many items must leave before the next facts may pass. */
-  private int owedItems;
+  // How many of the open batch's facts may pass the closed one.
+  private int passingPieces;
+  private int passingMinor;
 
   private long passedMs = Long.MIN_VALUE / 2;
 
@@ -54,12 +55,10 @@ final class Batches {
     if (!open.isEmpty()) {
       openDueMs = Math.min(openDueMs, nowMs);
     }
-    if (!closed.isEmpty() && owedItems == 0 && nowMs - passedMs >= PASS_EVERY_MS) {
+    if (!closed.isEmpty() && nowMs - passedMs >= PASS_EVERY_MS) {
       passedMs = nowMs;
-      int before = closed.size();
-      open.movePressingFacts(MOST_PASSING, closed);
-      owedItems = TAKEN_PER_PASSED * (closed.size() - before);
-      openDueMs = open.isEmpty() ? NOT_DUE : openDueMs;
+      passingPieces = open.pieceCount();
+      passingMinor = open.liveMinorCount();
     }
   }
 
@@ -80,9 +79,16 @@ final class Batches {
       open = emptied;
       closedDueMs = openDueMs;
       openDueMs = NOT_DUE;
-      owedItems = 0;
+      passingPieces = 0;
+      passingMinor = 0;
+    } else {
+      int pieces = Math.min(passingPieces, mostItems / PIECES_SHARE_DIVISOR);
+      int minor = Math.min(passingMinor, mostItems / MINOR_SHARE_DIVISOR);
+      open.movePressingFacts(pieces, minor, closed);
+      passingPieces -= pieces;
+      passingMinor -= minor;
+      openDueMs = open.isEmpty() ? NOT_DUE : openDueMs;
     }
-    owedItems = Math.max(0, owedItems - mostItems);
     return closed.take(mostItems);
   }
 

@@ -50,6 +50,12 @@ final class FactsByWindow {
     return size;
   }
 
+  int liveCount() {
+    return groups.headMap(windows.firstLive(), true).values().stream()
+        .mapToInt(ReportOutbox::size)
+        .sum();
+  }
+
   /** Removes up to so many facts of that window and later ones. */
   void drain(long fromWindow, int most, Consumer<Fact> taker) {
     if (size == 0) {

@@ -65,10 +65,18 @@ final class WindowedOutbox {
     return size() == 0;
   }
 
-  /** Moves up to so many pieces of any window, and as many minor facts of the live ones. */
-  void movePressingFacts(int most, WindowedOutbox to) {
-    pieces.drain(ANY_WINDOW, most, to::add);
-    minor.drain(windows.firstLive(), most, to::add);
+  int pieceCount() {
+    return pieces.size();
+  }
+
+  int liveMinorCount() {
+    return minor.liveCount();
+  }
+
+  /** Moves up to so many pieces of any window, and minor facts of the live ones. */
+  void movePressingFacts(int mostPieces, int mostMinor, WindowedOutbox to) {
+    pieces.drain(ANY_WINDOW, mostPieces, to::add);
+    minor.drain(windows.firstLive(), mostMinor, to::add);
   }
 
   /** Removes up to so many items. Coverage leaves only once nothing else is left. */

@@ -55,6 +55,7 @@ final class Admission {
   private final ReportSequencer sequencer;
   private final Deque<Unread> unread = new ArrayDeque<>();
   private long unreadBytes;
+  private int bytesLeftToRead = READ_BYTES;
   private long inFlightWeight;
 
   /** The shard's time at the latest arrival. */
@@ -70,11 +71,15 @@ final class Admission {
     sequencer = new ReportSequencer(shard, input, state, stripes, credit, this::takeInOrder);
   }
 
-  void offer(Source source, ToShard.Numbered sent) {
-    // A stripe sends again what is dropped here. Credit keeps an honest one far below the bound.
-    if (unreadBytes < MOST_UNREAD_BYTES) {
-      unread.add(new Unread(source, sent));
-      unreadBytes += unread.getLast().bytes();
+  /** One acknowledgement can bring a whole credit of reports, so most of a burst is read later. */
+  void offer(Source source, ToShard.Numbered sent, long timeMs) {
+    Unread arrived = new Unread(source, sent);
+    if (unread.isEmpty() && bytesLeftToRead > 0) {
+      read(arrived, timeMs);
+    } else if (unreadBytes < MOST_UNREAD_BYTES) {
+      // A stripe sends again what is dropped here. Credit keeps an honest one far below the bound.
+      unread.add(arrived);
+      unreadBytes += arrived.bytes();
     }
   }
 
@@ -82,19 +87,25 @@ final class Admission {
     return !unread.isEmpty();
   }
 
-  /** Reads a few reports. One acknowledgement can bring a whole credit's worth of them at once. */
+  /** Reads a few reports, or lets as many be read on their arrival. */
   void readSome(long timeMs) {
-    nowMs = timeMs;
-    for (long leastBytes = unreadBytes - READ_BYTES; hasUnread() && unreadBytes > leastBytes; ) {
+    bytesLeftToRead = READ_BYTES;
+    while (hasUnread() && bytesLeftToRead > 0) {
       Unread next = unread.remove();
       unreadBytes -= next.bytes();
-      credit.onReport(next.source, next.sent.wantsCredit(), loop.monotonicNanos());
       try {
-        sequencer.offer(next.source, next.sent);
+        read(next, timeMs);
       } catch (MalformedException e) {
         LOG.warn("dropped a report from node {}: {}", next.source.node(), e.getMessage());
       }
     }
+  }
+
+  private void read(Unread next, long timeMs) {
+    nowMs = timeMs;
+    bytesLeftToRead -= next.bytes();
+    credit.onReport(next.source, next.sent.wantsCredit(), loop.monotonicNanos());
+    sequencer.offer(next.source, next.sent);
   }
 
   void offer(ToShard.Urgent sent, long timeMs) {

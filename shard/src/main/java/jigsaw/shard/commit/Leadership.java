@@ -217,7 +217,7 @@ public final class Leadership {
     }
     switch (message) {
       case ToShard.Numbered sent -> {
-        admission.offer(new Source(node, sent.stripe()), sent);
+        admission.offer(new Source(node, sent.stripe()), sent, timeMs());
         considerSoon();
       }
       case ToShard.Urgent sent -> {

@@ -3,7 +3,7 @@ package jigsaw.wire.report;
 /**
  * Spaces out the messages to a shard that has become slow. A message costs a leader as much as
  * dozens of facts, so one that is behind should get the same facts in fewer. The gap adds at most
- * half to a wait that is long already, and nothing while the shard keeps up.
+ * an eighth to a wait that is long already, and nothing while the shard keeps up.
  */
 public final class SendPacer {
   /** A busy shard may commit this much later than an idle one. */
@@ -49,6 +49,6 @@ public final class SendPacer {
 
   public boolean maySend(int unconfirmed, long waitMs, long nowMs) {
     return unconfirmed < FREE_MESSAGES
-        || nowMs - sentMs >= Math.min(slownessMs(waitMs) / 2, LONGEST_GAP_MS);
+        || nowMs - sentMs >= Math.min(slownessMs(waitMs) / 8, LONGEST_GAP_MS);
   }
 }

@@ -51,7 +51,6 @@ import jigsaw.decide.region.state.OutOfBoundsArea;
 import jigsaw.decide.region.state.OutOfBoundsPiece;
 import jigsaw.decide.settle.PlaceDeciders;
 import jigsaw.decide.urgency.Hints;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's decisions. Deterministic: the same calls give the same records, also across {@link
@@ -671,16 +670,11 @@ public final class Decider {
   }
 
   /** Whether the event response says more than an open event request has from its squad. */
-  public boolean needs(EventResponse eventResponse) {
+  public boolean needs(EventResponse answer) {
+    int i = placeDeciders.numberOf(answer.rule(), answer.place());
     PendingRequest open =
-        pendingRequestFor(eventResponse.rule(), eventResponse.place(), eventResponse.window());
-    return open != null && open.gains(eventResponse);
-  }
-
-  private @Nullable PendingRequest pendingRequestFor(int rule, int place, long window) {
-    return placeDeciders.owns(rule, place)
-        ? placeDeciders.of(rule, place).findings().pendingRequest(window)
-        : null;
+        i < 0 ? null : placeDeciders.get(i).findings().pendingRequest(answer.window());
+    return open != null && open.gains(answer);
   }
 
   public void write(ByteWriter out) {

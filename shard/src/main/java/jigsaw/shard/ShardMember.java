@@ -1,6 +1,5 @@
 package jigsaw.shard;
 
-import jigsaw.shard.state.WindowStarts;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +43,7 @@ import jigsaw.shard.state.ShardHead;
 import jigsaw.shard.state.ShardState;
 import jigsaw.shard.state.Source;
 import jigsaw.shard.state.StateLoop;
+import jigsaw.shard.state.WindowStarts;
 import jigsaw.wire.GroupSettings;
 import jigsaw.wire.Placement;
 import jigsaw.wire.report.FromShard;

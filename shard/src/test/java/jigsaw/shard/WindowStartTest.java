@@ -3,11 +3,11 @@ package jigsaw.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import jigsaw.host.sim.World;
 import java.util.stream.IntStream;
 import jigsaw.api.feed.Feed;
 import jigsaw.core.bytes.Release;
 import jigsaw.core.verdict.Answer;
+import jigsaw.host.sim.World;
 import jigsaw.shard.state.WindowStarts;
 import org.junit.jupiter.api.Test;
 

@@ -302,9 +302,12 @@ public final class Reports implements FoldSink {
     }
   }
 
-  /** A backlog's urgent batch also raises many totals a little, and none of those made it urgent. */
+  /**
+   * A backlog's urgent batch also raises many totals a little, and none of those made it urgent.
+   */
   private boolean isUrgent(Fact fact) {
-    return (urgent && !(isFoldingBacklog() && fact.isMinor())) || hintedPlaces.isHot(fact.rule(), fact.place());
+    return (urgent && !(isFoldingBacklog() && fact.isMinor()))
+        || hintedPlaces.isHot(fact.rule(), fact.place());
   }
 
   /** Returns the places that demand more than they did, whose waiting facts now leave at once. */

@@ -2,10 +2,8 @@ package jigsaw.shard.commit;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import jigsaw.core.bytes.MalformedException;
 import java.util.List;
+import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.Near;
 import jigsaw.core.report.Report;
@@ -14,15 +12,18 @@ import jigsaw.decide.region.state.Import;
 import jigsaw.host.Loop;
 import jigsaw.shard.state.Source;
 import jigsaw.wire.report.ToShard;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What enters a shard under one leader, and in what order.
  *
  * <ol>
  *   <li>A stripe sends numbered reports only on {@link ReportCredit}. They are read a few at a
- *       time, and {@link ReportSequencer} puts them in order. Urgent facts come beside them, with no order.
- *   <li>{@link Lookahead} weighs each live fact as it arrives, urgent ones first. One that would show a Violation gets
- *       an entry at once.
+ *       time, and {@link ReportSequencer} puts them in order. Urgent facts come beside them, with
+ *       no order.
+ *   <li>{@link Lookahead} weighs each live fact as it arrives, urgent ones first. One that would
+ *       show a Violation gets an entry at once.
  *   <li>All input waits in {@link RoutineQueue} for a slice, which takes urgent facts first.
  *   <li>Once a slice is committed, its reports are acknowledged, with the stripe's new credit.
  * </ol>

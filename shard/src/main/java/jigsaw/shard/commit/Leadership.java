@@ -1,12 +1,11 @@
 package jigsaw.shard.commit;
 
-import jigsaw.shard.state.WindowStarts;
-import jigsaw.core.bytes.FormatChange;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import jigsaw.consensus.Group;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
@@ -20,6 +19,7 @@ import jigsaw.shard.region.BorderMail;
 import jigsaw.shard.region.Crossing;
 import jigsaw.shard.state.Entry;
 import jigsaw.shard.state.Source;
+import jigsaw.shard.state.WindowStarts;
 import jigsaw.wire.Placement;
 import jigsaw.wire.report.FromShard;
 import jigsaw.wire.report.ToShard;
@@ -379,7 +379,9 @@ public final class Leadership {
       return false;
     }
     yieldedMs = Math.min(yieldedMs, nowMs);
-    return nowMs < yieldedMs + Math.clamp(RIGHT_OF_WAY_SLICES * lastSliceMs, RIGHT_OF_WAY_MS, MOST_RIGHT_OF_WAY_MS);
+    return nowMs
+        < yieldedMs
+            + Math.clamp(RIGHT_OF_WAY_SLICES * lastSliceMs, RIGHT_OF_WAY_MS, MOST_RIGHT_OF_WAY_MS);
   }
 
   private boolean timeIsDue(long nowMs) {

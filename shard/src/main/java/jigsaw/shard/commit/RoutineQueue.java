@@ -232,8 +232,7 @@ final class RoutineQueue {
     return imported;
   }
 
-  private List<ReportSequencer.Waiting> takeReports(
-      long room, long quickestCommitNanos) {
+  private List<ReportSequencer.Waiting> takeReports(long room, long quickestCommitNanos) {
     List<ReportSequencer.Waiting> taken = new ArrayList<>();
     long leastItems = reports.items() - room;
     long doubtsLeft = state.pace().doubts(quickestCommitNanos);

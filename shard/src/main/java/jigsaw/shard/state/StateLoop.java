@@ -1,6 +1,5 @@
 package jigsaw.shard.state;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -14,6 +13,7 @@ import jigsaw.core.bytes.DeferredWriter;
 import jigsaw.host.Loop;
 import jigsaw.host.Slices;
 import jigsaw.schema.shard.StoredDecision;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The thread that owns a member's {@link ShardState}, so that deciding again, writing the ledger,

@@ -16,6 +16,7 @@ from .rig import BROKER_PORT, Message
 WINDOW_MS = 5000
 SPACING = 0.02
 SITES_IN_A_ROW = 40
+PROBES = "probes"
 
 # With these, nothing is lost, so every verdict must be decided.
 HARMLESS = ("none", "repeats", "delays", "vda5050")
@@ -58,6 +59,10 @@ class Pair:
 
     def note_breach(self, at_ms: int) -> None:
         self.breaches[(at_ms - self.starts_ms) // WINDOW_MS] = at_ms
+
+    def probe(self, at_ms: int) -> Message:
+        """It goes just before a breach's last piece, and shows when the broker delivers that."""
+        return PROBES.encode(), f"{self.site} {(at_ms - self.starts_ms) // WINDOW_MS}".encode()
 
 
 class Robot:
@@ -122,7 +127,9 @@ class Drone(Robot):
         if acts:
             event = b'"type":"collect","kind":"%b","n":%d' % (self.kind.encode(), self.actions)
         if self.trouble == "none":
-            return [(self.topic, self.form % (self.number, now_ms, event))]
+            line = (self.topic, self.form % (self.number, now_ms, event))
+            breaks = acts and self.kind == "radio"
+            return [self.pair.probe(now_ms), line] if breaks else [line]
         message = (self.topic, self.form % (self.number, now_ms + self.skew_ms(now_ms), event))
         if self.trouble == "reboots" and acts:
             self.number = 0

@@ -17,10 +17,22 @@ from collections.abc import Callable
 from datetime import datetime
 from pathlib import Path
 
-from .fleet import HARMFUL, HARMLESS, WINDOW_MS, Pair, Robot, write_mission
-from .rig import JIGSAW, Broker, Cluster, Json, Message, Program, Publisher, now_ms, wait_for
+from .fleet import HARMFUL, HARMLESS, PROBES, WINDOW_MS, Pair, Robot, write_mission
+from .rig import (
+    BROKER_PORT,
+    JIGSAW,
+    Broker,
+    Cluster,
+    Json,
+    Message,
+    Program,
+    Publisher,
+    now_ms,
+    wait_for,
+)
 
 Shown = list[tuple[float, Json]]
+Times = dict[tuple[str, int], float]
 Answers = dict[tuple[str, int], Json]
 
 # After a lost connection, the robots send this much of the past again, as QoS 1 would.
@@ -165,17 +177,27 @@ def counted_twice(cluster: Cluster, pairs: list[Pair]) -> list[str]:
     return wrong
 
 
-def waits_ms(pairs: list[Pair], shown: Shown, starts_ms: int) -> list[float]:
-    first: dict[tuple[str, int], float] = {}
+def listen_to_probes(folder: Path) -> Program:
+    words = ["-h", "127.0.0.1", "-p", BROKER_PORT, "-t", PROBES, "-F", "%U %p"]
+    return Program(["mosquitto_sub", *words], folder / "probes.log").start()
+
+
+def delivered_ms(probes: Program) -> Times:
+    lines = (line.split() for line in probes.said().splitlines())
+    return {(site, int(window)): float(at_s) * 1000 for at_s, site, window in lines}
+
+
+def waits_ms(began: Times, shown: Shown, starts_ms: int) -> list[float]:
+    first: Times = {}
     for at_ms, record in shown:
         if record["answer"] == "violation":
             first.setdefault((record["place"], windows_of(record, starts_ms)[0]), at_ms)
-    return sorted(
-        first[pair.site, window] - at_ms
-        for pair in pairs
-        for window, at_ms in pair.breaches.items()
-        if (pair.site, window) in first
-    )
+    return sorted(first[breach] - at_ms for breach, at_ms in began.items() if breach in first)
+
+
+def describe(waits: list[float]) -> str:
+    median, p99 = waits[len(waits) // 2], waits[len(waits) * 99 // 100]
+    return f"{len(waits)} breaches: median {median:.1f} ms, p99 {p99:.1f}, worst {waits[-1]:.1f}"
 
 
 def parse() -> argparse.Namespace:
@@ -196,6 +218,8 @@ def parse() -> argparse.Namespace:
 
 def main() -> int:
     options = parse()
+    # The thread that times the feed must not wait long for the one that publishes.
+    sys.setswitchinterval(0.0002)
     folder = options.folder.resolve()
     folder.mkdir(parents=True)
     subprocess.run([JIGSAW, "--version"], check=True)
@@ -210,12 +234,13 @@ def main() -> int:
     broker = Broker(folder, cpus=options.broker_cpus)
     cluster = Cluster(folder, options.node_cpus)
     gateway = cluster.gateway(cpus=options.gateway_cpus)
-    feed = None
+    feed, probes = None, None
     try:
         broker.start()
         cluster.up()
         gateway.start()
         feed = Feed(cluster)
+        probes = None if options.faults else listen_to_probes(folder)
         wait_for("the gateway", lambda: "Listening" in gateway.said())
         assert now_ms() < starts_ms - 2000, "the start took too long; raise --lead"
         if options.faults:
@@ -245,20 +270,23 @@ def main() -> int:
         limits = cluster.records("verdicts", "--rule", "limits")
         wrong += [f"{r['place']} broke its limits" for r in limits if r["answer"] == "violation"]
         print(*(f"{t:14} {answer:15} {n}" for (t, answer), n in sorted(tally.items())), sep="\n")
-        waits = waits_ms(pairs, feed.timed_violations(), starts_ms)
+        published: Times = {
+            (pair.site, window): at_ms for pair in pairs for window, at_ms in pair.breaches.items()
+        }
+        waits = waits_ms(published, feed.timed_violations(), starts_ms)
         if not waits:
             wrong.append("the feed showed no Violation")
-        elif not options.faults:
+        elif probes:
             print(f"gateway: {cores[0]:.2f} cores, {peak_mib(gateway)} MiB at most")
             print(f"broker: {cores[1]:.2f} of its one core; nodes: {sum(cores[2:]):.2f} cores")
-            print(
-                f"from publishing to the operator, {len(waits)} breaches:"
-                f" median {waits[len(waits) // 2]:.1f} ms,"
-                f" p99 {waits[len(waits) * 99 // 100]:.1f} ms, worst {waits[-1]:.1f} ms"
-            )
+            print("from publishing to the operator,", describe(waits))
+            waits = waits_ms(delivered_ms(probes), feed.timed_violations(), starts_ms)
+            print("from the broker's delivery,", describe(waits))
     finally:
         if feed:
             feed.stop()
+        if probes:
+            probes.stop()
         gateway.stop()
         broker.stop()
         cluster.down()

@@ -20,7 +20,12 @@ add_agent_options() {
 # add_gateway_options: adds to the array `java`. This heap carries 2,000 robots, and an eighth of it
 # holds their events while the cluster is out of reach. A later -Xmx replaces it.
 add_gateway_options() {
-  java+=(-XX:+UseZGC -Xmx700m)
+  java+=(-XX:+UseZGC -Xmx700m -XX:+UseCompactObjectHeaders -XX:+PerfDisableSharedMem)
+  # A gateway starts under its full load, so it compiles as a node does: rare branches too, which
+  # would otherwise discard the hot code at a window's end, and with less inlining.
+  java+=(-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0)
+  java+=(-XX:FreqInlineSize=70 -XX:InlineSmallCode=600 -XX:MaxInlineLevel=6)
+  java+=(-XX:+UseTransparentHugePages -Xlog:pagesize=off:stderr -Dio.netty.leakDetection.level=disabled)
 }
 
 # add_order_options ARGS...: adds to the array `java`. An order for one region is over before the

@@ -7,6 +7,7 @@ info:
     heartbeat lines, and is whole only if its last line is an end line. A document may start with blank
     lines, and is an Error if it failed after them. The node adds a path under /v1/admin/ for each order.
     A region narrows an answer to its agents, and to the places that are its own or in their reach.
+    Outside /v1/, GET /livez, /healthz and /readyz need no token, and answer 200 or 503 with no body.
 security: [{token: []}]
 paths:
   /v1/health:
@@ -644,6 +645,7 @@ components:
         state: {enum: [unavailable, never_heard, late, lost, "off", stood_down, retired, on_time]}
         last_contact_ms: {type: [integer, "null"], description: Null if no node has heard it since that node started}
         clock_offset_ms: {type: [integer, "null"]}
+        protocol: {type: integer, description: The newest version of the agents' protocol that it has offered to a running node}
         stood_down_ms: {type: integer, description: When its latest stand-down begins}
         resumes_ms: {type: integer, description: When that ends}
     Overview:
@@ -689,6 +691,11 @@ components:
         release: {type: string}
         format: {type: integer, description: What it writes. Below newest_format until an upgrade is finalized}
         newest_format: {type: integer}
+        machine:
+          type: object
+          description: What jigsaw doctor judges. lacks_options are the Java options that a new node would have too
+          required: [held_agents, cores, most_open_files, memory_mib, heap_mib, advised_heap_mib, lacks_options]
+          properties: {sync_ms: {type: number, description: The median of its latest 256 syncs}}
     Status:
       type: object
       required: [mission, now, answer, rules, blockers, shards]

@@ -8,6 +8,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
@@ -297,6 +298,20 @@ public final class NodeFolder extends SettingsFolder {
 
   public Path jvmOptions() {
     return path().resolve(JVM_OPTIONS);
+  }
+
+  /** The options that a new node gets and these do not mention, apart from the heap's sizes. */
+  public static List<String> usualJvmOptionsBeyond(List<String> options) {
+    List<String> given = options.stream().map(NodeFolder::nameOfJvmOption).toList();
+    return DEFAULT_JVM_OPTIONS
+        .lines()
+        .filter(line -> line.startsWith("-") && !line.contains("{"))
+        .filter(option -> !given.contains(nameOfJvmOption(option)))
+        .toList();
+  }
+
+  private static String nameOfJvmOption(String option) {
+    return option.replaceFirst("^-XX:[+-]?", "").replaceFirst("=.*", "");
   }
 
   /** Where the JVM lists the classes that it loads. scripts/class-archive.sh names it too. */

@@ -43,7 +43,16 @@ public record NodeHeap(int ownMib, int mostMib) {
 
   private static int mibFor(Configuration region) {
     int agents = region.mission().agents().size();
-    int held = 3 * agents / region.placement().nodes().size();
+    return mibFor(agents, heldOf(agents, region.placement().nodes().size()));
+  }
+
+  /** For a node that knows of so many agents, and holds the evidence of some of them. */
+  public static int mibFor(int agents, int held) {
     return Math.max(LEAST_MIB, agents / KNOWN_AGENTS_PER_MIB + held / HELD_AGENTS_PER_MIB);
+  }
+
+  /** How many agents' evidence each node holds, if its three copies are spread evenly. */
+  public static int heldOf(int agents, int nodes) {
+    return 3 * agents / Math.max(3, nodes);
   }
 }

@@ -429,6 +429,7 @@ public final class Sessions {
         refuse(Refused.Cause.BUSY, "this node hears no other replica of the squad");
       } else if (!closed) {
         agent.clockOffset.read(hello.wallMs(), arrivedMs);
+        agent.offered(hello.version());
         Session opened =
             new Session(stripe, notices, reports, agent, link, key.get(), hello.version());
         opened.keepsStamps = hello.known() != null;

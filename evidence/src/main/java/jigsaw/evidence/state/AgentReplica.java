@@ -59,6 +59,7 @@ public final class AgentReplica {
 
   public final Quota quota = new Quota();
   private long lastHeardMs;
+  private int protocol;
   public final ClockOffset clockOffset = new ClockOffset();
   final Map<AgentProblem.Cause, AgentProblem> problems = new TreeMap<>();
 
@@ -191,6 +192,13 @@ public final class AgentReplica {
     return squad.isLearner() || (reconfirming == 0 && unconfirmed.isEmpty());
   }
 
+  /**
+   * An agent offers less than it can while it looks for its nodes, so the newest version counts.
+   */
+  public void offered(int version) {
+    protocol = Math.max(protocol, version);
+  }
+
   /** It names the latest problem of each cause, and a wrong digest while that holds up sealing. */
   public AgentStatus status(boolean connected, long wallMs) {
     List<AgentProblem> all = new ArrayList<>(problems.values());
@@ -202,7 +210,7 @@ public final class AgentReplica {
               "its latest marker does not match its events",
               wallMs));
     }
-    return new AgentStatus(index, connected, lastHeardMs, clockOffset.ms(), all);
+    return new AgentStatus(index, connected, lastHeardMs, clockOffset.ms(), protocol, all);
   }
 
   /** Takes a peer's summary. It is compared now, since the log goes on growing until the next. */

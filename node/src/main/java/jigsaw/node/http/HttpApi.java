@@ -244,6 +244,7 @@ public final class HttpApi implements AutoCloseable {
         new MonitoringEndpoints(
             node.index(), services, disk, operator.tracker(), status, delays, gateways);
     get.accept("/v1/ready", () -> monitoring::ready);
+    Probes.route(config, () -> services.awaited().get().isEmpty(), monitoring::isReady);
     getPlain.accept("/v1/metrics", () -> monitoring::node);
     get.accept("/v1/metrics/mission", () -> monitoring::mission);
     get.accept("/v1/node", () -> self.get()::node);

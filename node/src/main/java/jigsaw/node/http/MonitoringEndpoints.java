@@ -17,6 +17,7 @@ import jigsaw.evidence.query.TierLag;
 import jigsaw.evidence.query.TierStatus;
 import jigsaw.files.text.Json;
 import jigsaw.net.ResourceGuard;
+import jigsaw.net.SyncTimes;
 import jigsaw.node.http.orders.Readiness;
 import jigsaw.node.http.request.ApiException;
 import jigsaw.node.http.request.NodeServices;
@@ -77,6 +78,11 @@ final class MonitoringEndpoints {
             .put("state", "ready")
             .put("paired", paired)
             .put("placement_version", version));
+  }
+
+  /** Whether it has caught up with the recent evidence, so that another node may be restarted. */
+  boolean isReady() {
+    return Readiness.lacks(self, services, tier(), false).isEmpty();
   }
 
   /** Only what this node knows by itself, so that it answers while others are down. */
@@ -183,6 +189,9 @@ final class MonitoringEndpoints {
         "1 while it lacks open files, memory or threads.",
         !ResourceGuard.ofProcess().shortages().isEmpty());
     out.gauge("disk_free_bytes", "Free space in its data folder.", disk.freeBytes());
+    SyncTimes.ofProcess()
+        .medianMs()
+        .ifPresent(ms -> out.gauge("disk_sync_seconds", "Median of its latest syncs.", ms / 1000));
     disk.daysLeft()
         .ifPresent(days -> out.gauge("disk_days_left", "Days until its disk is full.", days));
     services

@@ -215,7 +215,7 @@ public class HttpApiTest {
   void metricsNameNoAgentAndStatusGivesItsClock(@TempDir Path temp) {
     try (ScriptedCluster cluster = new ScriptedCluster(temp)) {
       for (int node = 0; node < 2; node++) {
-        AgentStatus agent = new AgentStatus(0, true, 1, -2500 + 100 * node, List.of());
+        AgentStatus agent = new AgentStatus(0, true, 1, -2500 + 100 * node, 7, List.of());
         cluster.nodes.get(node).tier =
             new TierStatus(List.of(agent), List.of(), false, Map.of("reports", 3L));
       }
@@ -337,10 +337,14 @@ public class HttpApiTest {
 
   public static HttpResponse<String> send(
       ScriptedCluster cluster, String method, String target, String token, String body) {
+    return sendTo(cluster, method, "/v1/" + target, token, body);
+  }
+
+  static HttpResponse<String> sendTo(
+      ScriptedCluster cluster, String method, String path, String token, String body) {
     Placement.Node node = cluster.folder.placement().nodes().getFirst();
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(
-                URI.create("https://" + node.host() + ":" + node.httpPort() + "/v1/" + target))
+        HttpRequest.newBuilder(URI.create("https://" + node.host() + ":" + node.httpPort() + path))
             .method(method, HttpRequest.BodyPublishers.ofString(body));
     if (!token.isEmpty()) {
       request.header("Authorization", "Bearer " + token);

@@ -104,6 +104,11 @@ public final class AgentStates {
             .orElse(Json.MAPPER.missingNode());
     json.set("last_contact_ms", last.get("last_contact_ms"));
     json.set("clock_offset_ms", last.get("clock_offset_ms"));
+    heard.stream()
+        .filter(one -> one.has("protocol"))
+        .mapToInt(one -> one.path("protocol").asInt())
+        .max()
+        .ifPresent(protocol -> json.put("protocol", protocol));
     Problems problems = new Problems();
     contacts.getOrDefault(row.spec().name(), List.of()).forEach(problems::addFrom);
     json.set("problems", problems.toJson());

@@ -123,7 +123,9 @@ final class ChannelFile implements DiskFile {
     try {
       DiskTime.count(
           () -> {
+            long startNanos = System.nanoTime();
             channel.force(false);
+            SyncTimes.ofProcess().add(System.nanoTime() - startNanos);
             return channel;
           });
     } catch (IOException e) {

@@ -16,6 +16,7 @@ import jigsaw.cli.cluster.AccessCommand;
 import jigsaw.cli.cluster.ClusterCommand;
 import jigsaw.cli.cluster.NodeCommand;
 import jigsaw.cli.cluster.RetentionCommand;
+import jigsaw.cli.doctor.DoctorCommand;
 import jigsaw.cli.io.Output;
 import jigsaw.cli.load.BenchCommand;
 import jigsaw.cli.load.DemoCommand;
@@ -56,7 +57,7 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT)
 public final class Main {
-  /** In the order that help lists them. */
+  /** In the order in which help lists them within their {@link HelpGroups}. */
   private static final List<Class<?>> COMMANDS =
       List.of(
           DemoCommand.class,
@@ -66,6 +67,7 @@ public final class Main {
           GenerateCommand.class,
           ClusterCommand.class,
           NodeCommand.class,
+          DoctorCommand.class,
           BenchCommand.class,
           SharesCommand.class,
           SwarmCommand.class,
@@ -125,8 +127,9 @@ public final class Main {
   }
 
   /** Building every command is slow, so one that is named is built alone. */
-  private static CommandLine commandLine(String firstArgument) {
+  static CommandLine commandLine(String firstArgument) {
     CommandLine command = new CommandLine(new Main());
+    HelpGroups.addTo(command);
     COMMANDS.stream()
         .filter(one -> one.getAnnotation(Command.class).name().equals(firstArgument))
         .findFirst()

@@ -183,6 +183,9 @@ public final class AgentEndpoints {
             .put("last_contact_ms", agent.lastHeardMs())
             .put("clock_offset_ms", agent.clockOffsetMs());
       }
+      if (agent.protocol() > 0) {
+        row.put("protocol", agent.protocol());
+      }
       agent.problems().forEach(one -> row.withArray("problems").add(NodeEndpoints.toJson(one)));
     }
     reply.document(document);

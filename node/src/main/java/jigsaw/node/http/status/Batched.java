@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Lets many requests share one costly answer. Each gets an answer that was begun after it asked, so
  * none is shown an older state than it has seen.
  */
-final class Batched<T> implements Supplier<CompletableFuture<T>> {
+public final class Batched<T> implements Supplier<CompletableFuture<T>> {
   private static final Duration LEAST_GAP = Duration.ofMillis(500);
 
   private final Supplier<T> work;
@@ -18,7 +18,7 @@ final class Batched<T> implements Supplier<CompletableFuture<T>> {
   private boolean running;
 
   /** The work may block. */
-  Batched(Supplier<T> work) {
+  public Batched(Supplier<T> work) {
     this.work = work;
   }
 

@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import jigsaw.api.configuration.Configuration;
+import jigsaw.client.folder.NodeHeap;
 import jigsaw.control.orders.RetentionSetting;
 import jigsaw.control.placement.NodeChanges;
 import jigsaw.control.placement.Restores;
@@ -115,6 +116,11 @@ public final class NodeEndpoints {
       entry.put("reconciled", squad.reconciled()).put("copies", squad.copies());
     }
     Placement placement = services.administration().current().placement();
+    int fleet = mission.agents().size();
+    int evenShare = NodeHeap.heldOf(fleet, placement.nodes().size());
+    // A spare holds nothing yet, and must be able to take a share.
+    document.set(
+        "machine", MachineFigures.ofRunningNode(fleet, Math.max(tier.agents().size(), evenShare)));
     ObjectNode without = document.putObject("holds_all_without");
     Pairs.holdsAllWithout(
             placement.indexOf(name), placement, services.groupStatuses().get(), tier.squads())

@@ -58,7 +58,7 @@ class PrometheusRulesTest {
       assertFires(temp, scrape(cluster) + "up{job=\"jigsaw\"} 1");
 
       AgentProblem forged = new AgentProblem(AgentProblem.Cause.BAD_SIGNATURE, "", 0);
-      AgentStatus forger = new AgentStatus(0, true, 1, 0, List.of(forged));
+      AgentStatus forger = new AgentStatus(0, true, 1, 0, 7, List.of(forged));
       node.tier =
           new TierStatus(
               List.of(forger),

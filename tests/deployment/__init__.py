@@ -1,0 +1,1 @@
+"""Tests of what a new user installs and deploys, on real processes."""

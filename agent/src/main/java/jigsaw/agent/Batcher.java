@@ -209,7 +209,6 @@ final class Batcher {
     if (urgent) {
       urgentFlushMs = Alarm.nowMs(group.loop());
     }
-    boolean unhurried = !urgent && isLive() && timedFor != Urgency.SOON && timedFor != Urgency.NOW;
     Flush flush = new Flush(takeGathered(), urgent, isLive(), group.spool().syncsBegun());
     if (overtaken != null) {
       flush.items.addAll(overtaken.items);
@@ -220,11 +219,7 @@ final class Batcher {
     }
     waiting = flush;
     syncsAwaited++;
-    if (unhurried) {
-      group.spool().whenSyncedUnhurried(flush);
-    } else {
-      group.spool().whenSynced(urgent, flush);
-    }
+    group.spool().whenSynced(urgent, flush);
   }
 
   void close() {

@@ -132,7 +132,7 @@ public final class Rig implements GroupListener {
         });
   }
 
-  public static Mission mission(String name) {
+  static Mission mission(String name) {
     Geometry cell =
         new GeometryFactory()
             .toGeometry(

@@ -25,12 +25,6 @@ public final class Spool {
   /** How long a sync that is not urgent waits, so that others can share it. */
   private static final long LAZY_SYNC_MICROS = 10_000;
 
-  /**
-   * The same for what has most of a second left, in a spool of many agents. Their batches fall due
-   * all the time, and each sync holds up the urgent ones of whoever shares the disk.
-   */
-  private static final long UNHURRIED_SYNC_MICROS = 40_000;
-
   /** Routine waiters run this many at a time, so that sockets and urgent events get a turn. */
   private static final int LAZY_PER_TURN = 4;
 
@@ -66,7 +60,6 @@ public final class Spool {
   private long diskBytes;
   private long nextCompactionCheckNanos;
   private Loop.@Nullable Timer lazyTimer;
-  private long lazyDueNanos;
   private boolean compacting;
   private boolean watchesDisk;
   private boolean stopped;
@@ -304,28 +297,9 @@ public final class Spool {
       commits.await(task);
       return;
     }
-    syncWithin(LAZY_SYNC_MICROS, task);
-  }
-
-  /** The same for a task that can wait a few hundredths of a second longer. */
-  public void whenSyncedUnhurried(Runnable task) {
-    syncWithin(logs.size() > 1 ? UNHURRIED_SYNC_MICROS : LAZY_SYNC_MICROS, task);
-  }
-
-  private void syncWithin(long micros, Runnable task) {
     lazyWaiters.add(task);
-    long dueNanos = loop.monotonicNanos() + 1000 * micros;
-    if (lazyTimer == null || dueNanos - lazyDueNanos < 0) {
-      cancelLazyTimer();
-      lazyDueNanos = dueNanos;
-      lazyTimer = loop.schedule(micros, this::syncSoonest);
-    }
-  }
-
-  private void cancelLazyTimer() {
-    if (lazyTimer != null) {
-      lazyTimer.cancel();
-      lazyTimer = null;
+    if (lazyTimer == null) {
+      lazyTimer = loop.schedule(LAZY_SYNC_MICROS, this::syncSoonest);
     }
   }
 
@@ -393,7 +367,10 @@ public final class Spool {
   private final class LogCommits implements GroupCommit.Source {
     @Override
     public GroupCommit.Commit takeCommit() {
-      cancelLazyTimer();
+      if (lazyTimer != null) {
+        lazyTimer.cancel();
+        lazyTimer = null;
+      }
       if (!lazyWaiters.isEmpty()) {
         List<Runnable> lazy = List.copyOf(lazyWaiters);
         lazyWaiters.clear();

@@ -113,13 +113,27 @@ public final class ClusterClient {
 
   /** A client that has asked the cluster for its present mission and placement. */
   public static ClusterClient connect(ClusterFolder folder) {
-    ClusterClient client = ofRegion(folder, ClusterClient::refreshed);
+    return ofRegion(folder, ClusterClient::refreshed).keepingNewRegions(folder);
+  }
+
+  /** The present nodes. A region's mission, which is megabytes, is fetched only if they changed. */
+  public static List<Placement.Node> nodesOf(ClusterFolder folder) {
+    UnaryOperator<ClusterClient> update =
+        old -> old.isPlacedAsIn(folder) ? old : old.refreshed().keepingNewRegions(folder);
+    return (folder.region().isEmpty() ? connect(folder) : ofRegion(folder, update)).nodes();
+  }
+
+  private ClusterClient keepingNewRegions(ClusterFolder folder) {
     if (folder.region().isEmpty()) {
-      return client.knowingAllRegions(folder, "");
-    } else if (NewRegions.areIn(client.mission(), folder)) {
+      return knowingAllRegions(folder, "");
+    } else if (NewRegions.areIn(mission(), folder)) {
       NewRegions.tryToKeep(folder);
     }
-    return client;
+    return this;
+  }
+
+  private boolean isPlacedAsIn(ClusterFolder folder) {
+    return failover.ask(List.of(), node -> ClusterState.isPlacedAsIn(folder, requests, node));
   }
 
   /** A folder from before the cluster had regions still gives the whole mission. */

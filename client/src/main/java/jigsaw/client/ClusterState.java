@@ -48,11 +48,24 @@ record ClusterState(
 
   /** Returns true once the node has answered. */
   boolean showStampTo(NodeRequests requests, int node) throws IOException {
+    return headAt(requests, node, stamp).has("revision");
+  }
+
+  /** Whether the node confirms that the folder has the present placement. It reads no mission. */
+  static boolean isPlacedAsIn(ClusterFolder folder, NodeRequests requests, int node)
+      throws IOException {
+    JsonNode head = headAt(requests, node, folder.stamp());
+    return head.path("confirmed").asBoolean(false)
+        && head.path("placement_version").asLong(-1) == folder.latestPlacement().version();
+  }
+
+  private static JsonNode headAt(NodeRequests requests, int node, HistoryStamp shown)
+      throws IOException {
     String all = Long.toString(Long.MAX_VALUE);
-    String target =
-        NodeRequests.target(
-            "configuration", "known", all, "stamp", stamp.text(), "unconfirmed", "true");
-    return requests.get(node, target).has("revision");
+    String text = shown.equals(HistoryStamp.NONE) ? "" : shown.text();
+    return requests.get(
+        node,
+        NodeRequests.target("configuration", "known", all, "stamp", text, "unconfirmed", "true"));
   }
 
   /** Every key that any agent has had, from a node that knows at least this revision. */

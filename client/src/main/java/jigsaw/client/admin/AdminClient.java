@@ -34,9 +34,7 @@ public final class AdminClient {
     this.folder = folder;
     // Any node of a regional cluster passes an order on.
     List<Placement.Node> nodes =
-        folder.spansRegions()
-            ? folder.latestNodes()
-            : ClusterClient.connect(folder).placement().nodes();
+        folder.spansRegions() ? folder.latestNodes() : ClusterClient.nodesOf(folder);
     requests =
         new NodeRequests(
             nodes.stream()

@@ -127,6 +127,7 @@ public final class AdminEndpoints {
     ObjectNode document = Json.MAPPER.createObjectNode().put("revision", current.revision());
     document.put("mission_version", current.mission().version()).put("confirmed", isConfirmed);
     document.put("history", Restores.history(current)).put("stamp", histories.stamp().text());
+    document.put("placement_version", current.placement().version());
     if (current.revision() > known) {
       ByteWriter placement = new ByteWriter();
       current.placement().write(placement);

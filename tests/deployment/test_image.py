@@ -8,7 +8,9 @@ import json
 import os
 import shutil
 import ssl
+import subprocess
 import time
+import unittest
 from http.client import HTTPSConnection
 from pathlib import Path
 
@@ -26,8 +28,13 @@ exec "$@"
 """
 # If one of these fails to load, the node may run all the same, but slowly.
 NATIVE_LIBRARIES = ("netty_transport_native_epoll", "netty_tcnative", "amazonCorrettoCrypto")
+UNSHARE = ("unshare", "--mount", *([] if os.geteuid() == 0 else ["--map-root-user"]))
 
 
+@unittest.skipIf(
+    subprocess.run([*UNSHARE, "true"], check=False).returncode,
+    "this machine allows no mount namespaces, as inside most containers",
+)
 class Image(Case):
     def setUp(self) -> None:
         super().setUp()
@@ -50,7 +57,7 @@ class Image(Case):
         root = self.work / "bundle/rootfs"
         chroot = shutil.which("chroot", path=f"{os.defpath}:/usr/sbin:/sbin")
         return [
-            *("unshare", "--mount", *([] if self.is_root else ["--map-root-user"])),
+            *UNSHARE,
             *("bash", "-c", CONTAIN, "-", root, volume),
             *("env", "-i", *self.config["Env"]),
             *(chroot, *([f"--userspec={user}"] if self.is_root else []), root),

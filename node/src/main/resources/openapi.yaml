@@ -438,6 +438,30 @@ paths:
                   agents: {type: array, items: {$ref: "#/components/schemas/Agent"}}
                   warnings: {type: array, items: {type: object, required: [rule, place, used, breaks_at]}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/warnings:
+    get:
+      summary: The places that are near their limit. They are advice, and no verdicts
+      parameters:
+        - {name: region, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: Those of the shards that answer
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [warnings, unavailable_shards]
+                properties:
+                  warnings:
+                    type: array
+                    items:
+                      type: object
+                      required: [rule, place, since, summary]
+                      properties:
+                        lacks: {type: array, description: For a collection or a sequence, items: {type: string}}
+                        used: {type: integer, description: For a budget or an occupancy}
+                        limit: {type: integer, description: The place's under or at_most}
+        default: {$ref: "#/components/responses/Error"}
   /v1/configuration:
     get:
       summary: The mission and the placement in binary form, if later than a known revision

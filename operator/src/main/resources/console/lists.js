@@ -10,6 +10,7 @@ import { placeRow, unknownPlaces } from "./places.js";
 import { poll } from "./poll.js";
 import { h } from "./preact.js";
 import { SteadyRows } from "./rows.js";
+import { clock } from "./time.js";
 import { nodeLink } from "./signin.js";
 import { figure } from "./words.js";
 
@@ -107,10 +108,14 @@ function warnings({ now, first }) {
     (a, b) => b.used / b.breaks_at - a.used / a.breaks_at,
   );
   return {
-    ...slice(nearest, first, ({ rule, place, used, breaks_at }) => ({
+    ...slice(nearest, first, ({ rule, place, used, breaks_at, lacks, since }) => ({
       key: `${rule} ${place}`,
       title: [`${rule} at ${place}`],
-      text: `at ${figure(used)}, and breaks at ${figure(breaks_at)}`,
+      text:
+        (lacks?.length
+          ? `lacks only ${lacks.join(" or ")}`
+          : `at ${figure(used)}, and breaks at ${figure(breaks_at)}`) +
+        (since ? `, since ${clock(since)}` : ""),
       subject: { rule, place },
     })),
     empty: "No place is near its limit.",

@@ -43,14 +43,14 @@ export function legend() {
     ["violation", "contradicted", "risk", "unknown", "unavailable", "clear"].map((state) =>
       badge(state),
     ),
-    h("span", null, "Dots: agents. Rings: the worst blockers' reach."),
+    h("span", null, "Thick dashes: near its limit. Dots: agents. Rings: the worst blockers' reach."),
   );
 }
 
 export class FleetMap extends TiledMap {
   ground = L.featureGroup();
   marks = L.layerGroup().addTo(this.map);
-  /** @type {Map<string, {layer: L.GeoJSON, state: string}>} */
+  /** @type {Map<string, {layer: L.GeoJSON, state: string, near: boolean}>} */
   places = new Map();
   /** @type {Map<string, L.CircleMarker>} */
   dots = new Map();
@@ -90,11 +90,11 @@ export class FleetMap extends TiledMap {
       const layer = L.geoJSON(feature, {
         pointToLayer: (_, at) => L.circleMarker(at, { radius: 4 }),
       });
-      const drawn = { layer: layer.addTo(this.ground), state: "" };
+      const drawn = { layer: layer.addTo(this.ground), state: "", near: false };
       layer.on("click", () => (location.hash = showing({ rule, place })));
-      layer.bindTooltip(() => text(`${rule} at ${place}: ${STATES[drawn.state] ?? "no verdict"}`), {
-        sticky: true,
-      });
+      const words = () =>
+        `${STATES[drawn.state] ?? "no verdict"}${drawn.near ? ", near its limit" : ""}`;
+      layer.bindTooltip(() => text(`${rule} at ${place}: ${words()}`), { sticky: true });
       this.places.set(keyOf(rule, place), drawn);
     }
     if (!this.mission) this.fit(this.ground.getBounds(), 0.05);
@@ -121,11 +121,15 @@ export class FleetMap extends TiledMap {
   /** @param {Present} now */
   colour(now) {
     const style = getComputedStyle(document.documentElement);
+    const warned = new Set(
+      now.situation.fresh?.warnings.map(({ rule, place }) => keyOf(rule, place)),
+    );
     for (const [key, drawn] of this.places) {
       const recorded = now.states.get(key) ?? "none";
       const state = now.live || !["clear", "none"].includes(recorded) ? recorded : "unavailable";
-      if (state === drawn.state) continue;
-      drawn.state = state;
+      const near = warned.has(key) && state !== "violation";
+      if (state === drawn.state && near === drawn.near) continue;
+      Object.assign(drawn, { state, near });
       const quiet = ["clear", "none", "unavailable"].includes(state);
       const color = style.getPropertyValue(`--${state === "none" ? "unavailable" : state}`);
       const broken = state === "violation" || state === "contradicted";
@@ -137,7 +141,9 @@ export class FleetMap extends TiledMap {
       }
       drawn.layer.setStyle({
         color,
-        weight: quiet ? 0.8 : state === "unknown" ? 1.3 : 2.2,
+        // A warning is no verdict, so it leaves the colour alone.
+        dashArray: near ? "6 5" : "",
+        weight: near ? 3 : quiet ? 0.8 : state === "unknown" ? 1.3 : 2.2,
         fillOpacity: broken ? 0.25 : 0.06,
       });
     }

@@ -140,7 +140,14 @@ export interface Situation {
   unavailable_shards: Shard[];
   now_ms: number;
   agents: Agent[];
-  warnings: { rule: string; place: string; used: number; breaks_at: number }[];
+  warnings: {
+    rule: string;
+    place: string;
+    used: number;
+    breaks_at: number;
+    lacks?: string[];
+    since?: string | null;
+  }[];
 }
 export interface Blocker {
   agent: string;

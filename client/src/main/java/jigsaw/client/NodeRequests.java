@@ -63,7 +63,8 @@ public final class NodeRequests {
           "report",
           "situation",
           "status",
-          "verdicts");
+          "verdicts",
+          "warnings");
 
   private final List<Placement.Node> nodes;
   private final SSLSocketFactory sockets;

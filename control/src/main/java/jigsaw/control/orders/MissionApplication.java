@@ -283,6 +283,11 @@ public record MissionApplication(
             "%s is a %s rule, which a cluster takes only after 'jigsaw cluster finalize'"
                 .formatted(rule.name(), rule.type()));
       }
+      if (!FormatChange.WARNINGS.isInUse() && !rule.settings().judged().equals(rule.settings())) {
+        throw new RefusedChangeException(
+            "%s has 'warn' or 'severity', which a cluster takes only after 'jigsaw cluster finalize'"
+                .formatted(rule.name()));
+      }
     }
   }
 

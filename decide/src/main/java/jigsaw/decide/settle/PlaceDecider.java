@@ -19,7 +19,6 @@ import jigsaw.core.report.Fact;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.LaterOrders;
 import jigsaw.core.report.NeededEvidence;
-import jigsaw.core.rule.PlaceState;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
@@ -181,9 +180,8 @@ public final class PlaceDecider {
   }
 
   public @Nullable Warning warning(WindowProgress now) {
-    PlaceState.Usage usage = findings.state().usage(now.nowMs());
-    return usage.close() && !findings.isBroken(now.begun() - 1)
-        ? new Warning(rule.index(), place, usage.used(), usage.breaksAt())
+    return isInForce(mission.windowOf(now.nowMs())) && !findings.isBroken(now.begun() - 1)
+        ? Warning.of(rule, place, findings.state(), now.nowMs())
         : null;
   }
 

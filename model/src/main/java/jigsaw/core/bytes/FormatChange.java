@@ -27,6 +27,12 @@ public enum FormatChange {
   REPORT_CREDIT(4),
   /** A mission may have the types of rule that name this change, with their facts and requests. */
   NEW_RULE_TYPES(4),
+  /**
+   * Warnings say since when and what is lacking, rules and routes have settings for them, and
+   * agents can follow the news of the places around them.
+   */
+  WARNINGS(4),
+
   /** A shard can be asked which rules have had a fact. */
   MATCHED_RULES(4),
   /** A region tells its neighbours which shared places have too many agents to hint. */

@@ -5,7 +5,9 @@ import java.util.List;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
 
-/** Tells the agents of an earlier release about types of rule that they cannot read. */
+/**
+ * Tells the agents of an earlier release about types of rule and settings that they cannot read.
+ */
 public final class OlderAgents {
   private OlderAgents() {}
 
@@ -14,7 +16,8 @@ public final class OlderAgents {
     List<RuleSpec> rules = new ArrayList<>();
     List<RuleSpec> further = new ArrayList<>();
     for (RuleSpec rule : briefing.rules()) {
-      List<RuleSpec> standIns = RuleTypes.of(rule).forOlderAgents(rule);
+      List<RuleSpec> standIns =
+          RuleTypes.of(rule).forOlderAgents(rule.withSettings(rule.settings().judged()));
       rules.add(standIns.getFirst());
       further.addAll(standIns.subList(1, standIns.size()));
     }

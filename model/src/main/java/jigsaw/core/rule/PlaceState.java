@@ -125,8 +125,13 @@ public interface PlaceState {
     return Outlook.NONE;
   }
 
-  /** How much of its limit the place has used now, by what has been received. */
+  /** How much of its limit the place has used by then, as far as the state still shows. */
   Usage usage(long nowMs);
+
+  /** For a person: the kinds or the step that a place which is close to its limit still lacks. */
+  default List<String> lacks(long nowMs) {
+    return List.of();
+  }
 
   /**
    * A throwaway state with these facts merged, none of them {@code Near}, or null if they surely

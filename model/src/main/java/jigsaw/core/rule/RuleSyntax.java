@@ -27,7 +27,7 @@ public record RuleSyntax(
 
   public List<String> keys() {
     List<String> keys = new ArrayList<>(List.of("name", "type", "places", "scope"));
-    keys.addAll(List.of(Settings.AGENTS, Settings.HEIGHTS, Settings.DURING));
+    keys.addAll(List.of(Settings.AGENTS, Settings.HEIGHTS, Settings.DURING, Settings.SEVERITY));
     settings.forEach(setting -> keys.add(setting.key()));
     if (hasLimit()) {
       keys.add(limitKey);

@@ -1,5 +1,6 @@
 package jigsaw.core.rule;
 
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
 import jigsaw.core.spec.PlaceSpec;
@@ -14,6 +15,8 @@ import jigsaw.core.spec.Settings;
 public sealed interface Setting {
   Setting WITHIN = new Length(Settings.WITHIN, false);
   Setting KINDS = new Kinds(Settings.KINDS);
+
+  Choice SEVERITY = new Choice(Settings.SEVERITY, List.of("critical", "warning"));
 
   String key();
 
@@ -44,6 +47,28 @@ public sealed interface Setting {
       return rule.settings().values().get(key) instanceof SettingValue.Word(String text)
           ? text
           : fallback;
+    }
+  }
+
+  /** One of a few words. The first is the fallback, and is never stored. */
+  record Choice(String key, List<String> words) implements Setting {
+    public String in(RuleSpec rule) {
+      return new Word(key, words.getFirst()).in(rule);
+    }
+  }
+
+  /** A whole percentage from 1 to 100, such as {@code 80%}. The fallback is never stored. */
+  record Percentage(String key, int fallback) implements Setting {
+    public int in(RuleSpec rule) {
+      return parse(new Word(key, fallback + "%").in(rule));
+    }
+
+    /** Throws IllegalArgumentException with the cause. */
+    public static int parse(String text) {
+      if (!text.matches("(100|[1-9][0-9]?) ?%")) {
+        throw new IllegalArgumentException("expected a whole share from 1% to 100%, such as 80%");
+      }
+      return Integer.parseInt(text.replace("%", "").strip());
     }
   }
 

@@ -176,6 +176,11 @@ public abstract class TolerantState<S extends PlaceState> implements PlaceState,
   }
 
   @Override
+  public List<String> lacks(long nowMs) {
+    return logged.lacks(nowMs);
+  }
+
+  @Override
   public @Nullable PlaceState preview(List<Fact> unmerged, long nowMs) {
     return logged.preview(unmerged, nowMs);
   }

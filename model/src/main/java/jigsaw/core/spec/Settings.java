@@ -38,6 +38,12 @@ public record Settings(Map<String, SettingValue> values) {
   /** In place of {@link #OF}, several such types, each for the agents and fields that it names. */
   public static final String STEPS = "steps";
 
+  /** How severe the alerts of its breaches are. Any rule may have this. */
+  public static final String SEVERITY = "severity";
+
+  /** The share of a budget from which a zone is near its limit. */
+  public static final String WARN = "warn";
+
   public static final Settings NONE = new Settings(Map.of());
 
   public Settings {
@@ -54,6 +60,14 @@ public record Settings(Map<String, SettingValue> values) {
     Map<String, SettingValue> more = new TreeMap<>(values);
     more.put(key, value);
     return new Settings(more);
+  }
+
+  /** The same without the settings that only say what people are told, and change no verdict. */
+  public Settings judged() {
+    Map<String, SettingValue> rest = new TreeMap<>(values);
+    rest.remove(SEVERITY);
+    rest.remove(WARN);
+    return new Settings(rest);
   }
 
   /** The length of time that the key gives, or 0. */

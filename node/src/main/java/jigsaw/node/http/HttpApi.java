@@ -63,6 +63,7 @@ import jigsaw.node.http.status.MissionStatusEndpoint;
 import jigsaw.node.http.status.NodeEndpoints;
 import jigsaw.node.http.status.Overviews;
 import jigsaw.node.http.status.RecentTierStatus;
+import jigsaw.node.http.status.WarningsEndpoint;
 import jigsaw.regions.reads.FarCalls;
 import jigsaw.regions.reads.KnownSlice;
 import jigsaw.shard.answer.MissionQueries;
@@ -289,6 +290,8 @@ public final class HttpApi implements AutoCloseable {
     get.accept("/v1/map", () -> mapReaders.around(ground::map));
     get.accept("/v1/permits", () -> mapReaders.around(ground::permits));
     get.accept("/v1/situation", () -> ground::situation);
+    WarningsEndpoint near = new WarningsEndpoint(gateway, queries);
+    get.accept("/v1/warnings", () -> near::warnings);
     get.accept("/v1/cluster", () -> status::cluster);
     get.accept("/v1/attention", () -> status::attention);
     get.accept("/v1/time", () -> operator::time);

@@ -10,8 +10,8 @@ import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RangeLimit;
 import jigsaw.core.spec.StandDown;
 import jigsaw.decide.settle.Warning;
-import jigsaw.files.mission.Names;
 import jigsaw.files.text.Json;
+import jigsaw.operator.status.NearPlaces;
 import jigsaw.shard.answer.Situation;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -23,8 +23,7 @@ public final class FleetPicture {
 
   private FleetPicture() {}
 
-  public static ObjectNode situation(
-      Mission mission, Names names, Situation situation, long nowMs) {
+  public static ObjectNode situation(Mission mission, Situation situation, long nowMs) {
     ObjectNode document =
         Json.MAPPER.createObjectNode().put("now_ms", nowMs).put("version", mission.version());
     document
@@ -38,9 +37,10 @@ public final class FleetPicture {
                 .toList());
     ArrayNode warnings = document.putArray("warnings");
     for (Warning warning : situation.warnings()) {
-      ObjectNode entry = warnings.addObject().put("rule", names.rule(warning.rule()));
-      entry.put("place", names.place(warning.rule(), warning.place()));
-      entry.put("used", warning.used()).put("breaks_at", warning.breaksAt());
+      warnings.add(
+          NearPlaces.toJson(mission, warning)
+              .put("used", warning.used())
+              .put("breaks_at", warning.breaksAt()));
     }
     return document;
   }

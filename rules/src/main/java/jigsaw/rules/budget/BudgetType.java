@@ -36,7 +36,8 @@ public final class BudgetType implements RuleType {
 
   @Override
   public RuleSyntax syntax() {
-    return new RuleSyntax("budget", List.of(Setting.WITHIN, OF, WHERE, SUM), "under", 1, false);
+    return new RuleSyntax(
+        "budget", List.of(Setting.WITHIN, OF, WHERE, SUM, WarnShare.SETTING), "under", 1, false);
   }
 
   @Override
@@ -77,15 +78,15 @@ public final class BudgetType implements RuleType {
   @Override
   public Summary summary(Rule rule) {
     return sumsSeconds(rule.spec())
-        ? StaySummary.over(rule, new TimeSpent(rule.withinMs()))
-        : new TotalSummary(rule);
+        ? StaySummary.over(rule, new TimeSpent(rule.withinMs(), WarnShare.of(rule.spec())))
+        : new TotalSummary(rule, WarnShare.of(rule.spec()));
   }
 
   /** These settings only choose the pieces. Any other may change how totals are judged. */
   @Override
   public boolean canBeSummed(RuleSpec rule) {
     return Set.of(Settings.WITHIN, Settings.AGENTS, Settings.HEIGHTS, Settings.DURING)
-        .containsAll(rule.settings().values().keySet());
+        .containsAll(rule.settings().judged().values().keySet());
   }
 
   @Override

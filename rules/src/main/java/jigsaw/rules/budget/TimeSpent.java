@@ -12,7 +12,7 @@ import jigsaw.rules.shared.presence.StayMeasure;
  * Adds up agents' time in a zone, to the millisecond, over each lookback that ends on a whole
  * second.
  */
-record TimeSpent(long withinMs) implements StayMeasure {
+record TimeSpent(long withinMs, WarnShare warn) implements StayMeasure {
   /** A lookback stands for the instants of its last second. */
   @Override
   public RangeSet breaches(Collection<RangeSet> inside, Bound bound, long fromMs, long toMs) {
@@ -53,10 +53,6 @@ record TimeSpent(long withinMs) implements StayMeasure {
   @Override
   public PlaceState.Usage usage(Collection<RangeSet> inside, Bound bound, long nowMs) {
     long used = new Headcount(inside).totalMs(nowMs - withinMs, nowMs) / 1000;
-    return new PlaceState.Usage(
-        used,
-        bound.breaksAt(),
-        !bound.isBrokenBy(used)
-            && (double) used >= ZoneState.WARNING_SHARE * (double) bound.breaksAt());
+    return warn.usage(used, bound.breaksAt());
   }
 }

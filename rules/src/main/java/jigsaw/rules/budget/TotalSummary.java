@@ -24,7 +24,7 @@ import jigsaw.core.spec.Tolerance;
 import org.jspecify.annotations.Nullable;
 
 /** Adds up the amounts of a zone's pieces within the lookback, by whole seconds. */
-record TotalSummary(Rule rule) implements Summary {
+record TotalSummary(Rule rule, WarnShare warn) implements Summary {
   /** More than any mission has. */
   static final int STAND_IN_SQUADS = 1 << 21;
 

@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 /** A zone's emissions by second: the largest total that each squad has reported, summed. */
 final class ZoneState implements PlaceState, Outlook {
   static final long NO_SECOND = -1;
-  static final double WARNING_SHARE = 0.8;
   private static final long UNSEEN_MS = 1000 * SquadLeeway.HELD_SECONDS + 500;
 
   /**
@@ -449,10 +448,7 @@ final class ZoneState implements PlaceState, Outlook {
 
   @Override
   public Usage usage(long nowMs) {
-    long next = nowMs / 1000 + 1;
-    long used = sum(next - lookbackSeconds, next);
-    return new Usage(
-        used, budget, used < budget && (double) used >= WARNING_SHARE * (double) budget);
+    return ((TotalSummary) rule.summary()).warn().usage(usedBy(nowMs / 1000), budget);
   }
 
   @Override

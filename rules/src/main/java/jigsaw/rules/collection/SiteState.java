@@ -3,6 +3,7 @@ package jigsaw.rules.collection;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.report.Columns;
@@ -155,6 +156,14 @@ final class SiteState implements PlaceState {
   public Usage usage(long nowMs) {
     long seen = kinds.stream().filter(held -> firstInstantWith(held, nowMs) == nowMs).count();
     return new Usage(seen, bound.breaksAt(), seen > 0 && seen == bound.most());
+  }
+
+  @Override
+  public List<String> lacks(long nowMs) {
+    return IntStream.range(0, kinds.size())
+        .filter(kind -> firstInstantWith(kinds.get(kind), nowMs) != nowMs)
+        .mapToObj(summary.kinds()::get)
+        .toList();
   }
 
   @Override

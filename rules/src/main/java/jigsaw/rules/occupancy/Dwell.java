@@ -37,6 +37,6 @@ record Dwell(long forMs) implements StayMeasure {
   @Override
   public PlaceState.Usage usage(Collection<RangeSet> inside, Bound bound, long nowMs) {
     long heads = inside.stream().filter(times -> times.contains(nowMs)).count();
-    return new PlaceState.Usage(heads, bound.breaksAt(), bound.isBrokenBy(heads));
+    return new PlaceState.Usage(heads, bound.breaksAt(), bound.most() > 0 && heads >= bound.most());
   }
 }

@@ -166,15 +166,21 @@ final class SequenceState implements PlaceState {
     return open;
   }
 
-  /** How many of the first steps have been taken in their order. */
+  /** How many of the steps before the last have been taken in their order. */
   @Override
   public Usage usage(long nowMs) {
     long second = nowMs / 1000;
-    int taken = steps.size();
+    // A sequence that has been completed can be completed again, by another last step.
+    int taken = steps.size() - 1;
     while (latestOf(taken, second + 1, second - summary.spanS()).size() < taken) {
       taken--;
     }
     return new Usage(taken, steps.size(), taken == steps.size() - 1);
+  }
+
+  @Override
+  public List<String> lacks(long nowMs) {
+    return List.of(summary.rule().spec().steps().getLast().inWords());
   }
 
   @Override

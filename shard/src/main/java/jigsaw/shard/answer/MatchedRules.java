@@ -78,7 +78,7 @@ public record MatchedRules(RangeSet indexes) {
   }
 
   private static Map<String, SettingValue> withoutLookback(RuleSpec rule) {
-    Map<String, SettingValue> settings = new HashMap<>(rule.settings().values());
+    Map<String, SettingValue> settings = new HashMap<>(rule.settings().judged().values());
     settings.remove(Settings.WITHIN);
     settings.remove(Settings.FOR);
     return settings;

@@ -66,6 +66,11 @@ public interface MissionQueries {
   /** From the shards that answer. */
   CompletableFuture<Situation> situation();
 
+  /** The same for a caller that needs only its warnings, so it may lack the agents. */
+  default CompletableFuture<Situation> warnings() {
+    return situation();
+  }
+
   /** By rule and place, the facts a second that the shard has lately had. A list may end early. */
   default CompletableFuture<List<List<Double>>> loads(int shard) {
     return CompletableFuture.failedFuture(new UnavailableException(shard));

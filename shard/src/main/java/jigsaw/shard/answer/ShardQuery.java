@@ -36,6 +36,9 @@ public sealed interface ShardQuery {
   /** Asks for the shard's part of a {@link Situation}, with its own agents or with all. */
   record Look(int changeNumber, boolean everyAgent) implements ShardQuery {}
 
+  /** The same with no agent. */
+  record Warnings(int changeNumber) implements ShardQuery {}
+
   /** The same for one agent, and no place. */
   record LookAt(int changeNumber, int agent) implements ShardQuery {}
 
@@ -69,6 +72,7 @@ public sealed interface ShardQuery {
       case Head _ -> out.u8(0);
       case Loads _ -> out.u8(8);
       case Matched(int changeNumber) -> out.u8(9).varint(changeNumber);
+      case Warnings(int changeNumber) -> out.u8(10).varint(changeNumber);
       case Needed _ -> out.u8(5);
       case LookAt(int changeNumber, int agent) -> out.u8(7).varint(changeNumber).varint(agent);
       case Unsealed(int agent, long timeMs) -> out.u8(6).varint(agent).signed(timeMs);
@@ -87,7 +91,8 @@ public sealed interface ShardQuery {
   }
 
   static ShardQuery read(ByteReader in) {
-    return switch (in.index(10)) {
+    return switch (in.index(11)) {
+      case 10 -> new Warnings(in.index());
       case 9 -> new Matched(in.index());
       case 8 -> new Loads();
       case 7 -> new LookAt(in.index(), in.index());

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.report.Coverage;
 import jigsaw.decide.Decider;
 import jigsaw.decide.settle.Warning;
@@ -66,9 +67,17 @@ public record Situation(
 
   public void write(ByteWriter out) {
     out.list(agents, Coverage::write).list(warnings, Warning::write);
+    if (FormatChange.WARNINGS.isInUse()) {
+      warnings.forEach(warning -> warning.writeDetails(out));
+    }
   }
 
   public static Situation read(ByteReader in) {
-    return new Situation(in.list(Coverage::read), in.list(Warning::read));
+    List<Coverage> agents = in.list(Coverage::read);
+    List<Warning> warnings = new ArrayList<>(in.list(Warning::read));
+    if (in.remaining() > 0) {
+      warnings.replaceAll(warning -> warning.withDetails(in));
+    }
+    return new Situation(agents, warnings);
   }
 }

@@ -126,6 +126,9 @@ public final class QueryServer {
       case ShardQuery.Unsealed unsealed ->
           whenCurrent(call, false, reading(() -> tell(call, unsealed)));
       case ShardQuery.Look look -> whenDeciding(call, true, reading(() -> look(call, look)));
+      case ShardQuery.Warnings asked ->
+          whenDeciding(
+              call, true, reading(() -> look(call, asked.changeNumber(), IntStream.empty())));
       case ShardQuery.Matched asked ->
           whenDeciding(call, true, reading(() -> findMatched(call, asked)));
       case ShardQuery.LookAt one -> whenDeciding(call, false, reading(() -> lookAt(call, one)));
@@ -231,8 +234,12 @@ public final class QueryServer {
                 agent ->
                     look.everyAgent()
                         || selector.isOwner(shard, new Selector.Place(Verdict.LIMITS, agent)));
+    look(call, look.changeNumber(), agents);
+  }
+
+  private void look(Call call, int changeNumber, IntStream agents) {
     Situation.Builder situation = new Situation.Builder(state.decider(), agents);
-    build(call, look.changeNumber(), situation::copyNext, situation::write);
+    build(call, changeNumber, situation::copyNext, situation::write);
   }
 
   private void lookAt(Call call, ShardQuery.LookAt one) {

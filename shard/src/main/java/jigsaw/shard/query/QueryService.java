@@ -196,10 +196,21 @@ public final class QueryService implements MissionQueries {
 
   @Override
   public CompletableFuture<Situation> situation() {
+    return ofAllShards(new ShardQuery.Look(selector().mission().changeNumber(), false));
+  }
+
+  @Override
+  public CompletableFuture<Situation> warnings() {
+    return FormatChange.WARNINGS.isInUse()
+        ? ofAllShards(new ShardQuery.Warnings(selector().mission().changeNumber()))
+        : situation();
+  }
+
+  private CompletableFuture<Situation> ofAllShards(ShardQuery question) {
     return IntStream.range(0, placement.get().shardCount())
         .mapToObj(
             shard ->
-                look(shard, false)
+                ask(shard, question, calls.patienceMs(shard), Situation::read)
                     .exceptionally(_ -> new Situation(List.of(), List.of(), List.of(shard))))
         .reduce((some, more) -> some.thenCombine(more, Situation::plus))
         .orElseThrow();
@@ -218,7 +229,8 @@ public final class QueryService implements MissionQueries {
 
   @Override
   public CompletableFuture<Situation> situationAt(int shard) {
-    return look(shard, true);
+    ShardQuery look = new ShardQuery.Look(selector().mission().changeNumber(), true);
+    return ask(shard, look, calls.patienceMs(shard), Situation::read);
   }
 
   @Override
@@ -250,11 +262,6 @@ public final class QueryService implements MissionQueries {
         .reduce((some, more) -> some.thenCombine(more, MatchedRules::plus))
         .orElseThrow()
         .handle((matched, _) -> Optional.ofNullable(matched));
-  }
-
-  private CompletableFuture<Situation> look(int shard, boolean everyAgent) {
-    ShardQuery look = new ShardQuery.Look(selector().mission().changeNumber(), everyAgent);
-    return ask(shard, look, calls.patienceMs(shard), Situation::read);
   }
 
   private <T> CompletableFuture<T> ask(

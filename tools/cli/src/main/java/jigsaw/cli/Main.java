@@ -39,6 +39,7 @@ import jigsaw.cli.shift.ReportCommand;
 import jigsaw.cli.shift.StatusCommand;
 import jigsaw.cli.shift.VerdictsCommand;
 import jigsaw.cli.shift.VerifyCommand;
+import jigsaw.cli.shift.WarningsCommand;
 import jigsaw.cli.shift.WatchCommand;
 import jigsaw.client.RefusedException;
 import jigsaw.client.UnreachableException;
@@ -78,6 +79,7 @@ public final class Main {
           ExplainCommand.class,
           ReportCommand.class,
           IncidentsCommand.class,
+          WarningsCommand.class,
           AcknowledgeCommand.class,
           AlertsCommand.class,
           ProveCommand.class,

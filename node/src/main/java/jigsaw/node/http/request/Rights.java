@@ -68,7 +68,8 @@ public final class Rights {
           "slice",
           "status",
           "time",
-          "verdicts");
+          "verdicts",
+          "warnings");
 
   /** They tell of one region's nodes, and call {@link #requireAllOf} it. */
   public static final Set<String> OF_NODES = Set.of("contacts", "gate", "metrics");

@@ -122,14 +122,9 @@ public final class MapEndpoints {
     Situation own =
         new Situation(
             found.agents().stream().filter(agent -> view.holdsAgent(agent.agent())).toList(),
-            found.warnings().stream()
-                .filter(
-                    at ->
-                        view.holds(at.rule(), at.place())
-                            && !slice.mission().isForeign(at.rule(), at.place()))
-                .toList());
+            WarningsEndpoint.seenBy(view, found));
     return FeedHead.marking(
-        FleetPicture.situation(slice.mission(), slice.names(), own, clockMs.getAsLong()),
+        FleetPicture.situation(slice.mission(), own, clockMs.getAsLong()),
         found.unavailableShards());
   }
 }

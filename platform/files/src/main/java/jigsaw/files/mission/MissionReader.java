@@ -199,7 +199,8 @@ final class MissionReader {
             word -> Json.constant(RuleSpec.Scope.values(), word, "scope"),
             RuleSpec.Scope.REACH);
     Settings settings = narrowing(rule);
-    for (Setting setting : syntax.settings()) {
+    for (Setting setting :
+        Stream.concat(syntax.settings().stream(), Stream.of(Setting.SEVERITY)).toList()) {
       Optional<SettingValue> value = setting(rule, setting, windowMs);
       settings = value.isPresent() ? settings.with(setting.key(), value.get()) : settings;
     }
@@ -288,6 +289,14 @@ final class MissionReader {
           Optional.of(rule.optional(key, Values::name, fallback))
               .filter(word -> !word.equals(fallback))
               .map(SettingValue.Word::new);
+      case Setting.Choice(String key, List<String> words) ->
+          Optional.of(rule.optional(key, word -> oneOf(words, key, word), words.getFirst()))
+              .filter(word -> !word.equals(words.getFirst()))
+              .map(SettingValue.Word::new);
+      case Setting.Percentage(String key, int fallback) ->
+          Optional.of(rule.optional(key, Setting.Percentage::parse, fallback))
+              .filter(percent -> percent != fallback)
+              .map(percent -> new SettingValue.Word(percent + "%"));
       case Setting.Distance(String key, _) ->
           rule.mentions(key)
               ? Optional.of(
@@ -307,6 +316,13 @@ final class MissionReader {
         yield number == fallback ? Optional.empty() : Optional.of(new SettingValue.Whole(number));
       }
     };
+  }
+
+  private static String oneOf(List<String> words, String what, String given) {
+    return words.stream()
+        .filter(given::equalsIgnoreCase)
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException(Spelling.unknown(what, given, words)));
   }
 
   private Step step(YamlSection step) {

@@ -337,8 +337,11 @@ final class CellState implements PlaceState, Outlook {
 
   @Override
   public Usage usage(long nowMs) {
-    long inside = openVisits().filter(last -> countsAt(last.agent(), nowMs)).count();
-    return new Usage(inside, atMost + 1, inside > 0 && inside >= atMost);
+    long inside =
+        openVisits()
+            .filter(last -> last.stay().fromMs() <= nowMs && countsAt(last.agent(), nowMs))
+            .count();
+    return new Usage(inside, atMost + 1, atMost > 0 && inside >= atMost);
   }
 
   @Override

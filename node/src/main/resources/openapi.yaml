@@ -519,6 +519,18 @@ paths:
       responses:
         "200": {description: What was overridden}
         default: {$ref: "#/components/responses/Error"}
+  /v1/alerts/test:
+    post:
+      summary: Sends a test alert from this node to one of its region's routes. It needs an admin's token
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [name], properties: {name: {type: string}, severity: {enum: [warning, critical]}}}
+      responses:
+        "200":
+          description: Whether the receiver took it, or else why not
+          content: {application/json: {schema: {type: object, required: [name, node, delivered, failure]}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/backup:
     post:
       summary: This node's data as of now, put on record in the audit log. It needs the admin token

@@ -10,8 +10,8 @@ import { placeRow, unknownPlaces } from "./places.js";
 import { poll } from "./poll.js";
 import { h } from "./preact.js";
 import { SteadyRows } from "./rows.js";
-import { clock } from "./time.js";
 import { nodeLink } from "./signin.js";
+import { clock } from "./time.js";
 import { figure } from "./words.js";
 
 /** @import { ComponentChildren as Content } from "./preact.js" */

@@ -28,6 +28,7 @@ import jigsaw.node.http.feed.FeedEndpoints;
 import jigsaw.node.http.orders.AccessEndpoints;
 import jigsaw.node.http.orders.AdminActions;
 import jigsaw.node.http.orders.AdminEndpoints;
+import jigsaw.node.http.orders.AlertTestEndpoint;
 import jigsaw.node.http.orders.BackupEndpoint;
 import jigsaw.node.http.orders.GateEndpoints;
 import jigsaw.node.http.orders.JoinEndpoint;
@@ -310,6 +311,9 @@ public final class HttpApi implements AutoCloseable {
             services.clusterTimeMs());
     get.accept("/v1/incidents", () -> incidents::incidents);
     get.accept("/v1/alerts", () -> lists::alerts);
+    AlertTestEndpoint tests =
+        new AlertTestEndpoint(administration, operator.dispatcher(), node.name());
+    config.routes.post(AlertTestEndpoint.PATH, request -> Reply.serve(request, tests::test));
     ExplainEndpoint explain =
         new ExplainEndpoint(gateway, operator.client(), services.clusterTimeMs());
     get.accept("/v1/explain", () -> explain::explain);

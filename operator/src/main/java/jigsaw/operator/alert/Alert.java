@@ -5,6 +5,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import jigsaw.core.rule.Setting;
+import jigsaw.core.spec.Mission;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
 import jigsaw.operator.alert.route.AlertRoute;
@@ -29,6 +31,7 @@ record Alert(ObjectNode content, boolean firing, long startsMs, long endsMs) {
   static final String HEARTBEAT = "heartbeat-";
 
   private static final int MISSED_HEARTBEATS = 3;
+  private static final long LEAST_TEST_MS = 60_000;
 
   /** Only for Alertmanager: an incident gains regions, but a label must not change. */
   static final String REGION_LABEL = "region";
@@ -120,6 +123,31 @@ record Alert(ObjectNode content, boolean firing, long startsMs, long endsMs) {
     regions.forEach(region -> content.withArrayProperty("regions").add(region));
     firing.forEach(content.putArray("still_firing")::add);
     return new Alert(content, false, restoredMs, nowMs);
+  }
+
+  /** Shows that a route works. Alertmanager ends it by itself, and a webhook gets no end. */
+  static Alert test(AlertRoute route, String severity, long nowMs) {
+    ObjectNode content = Json.MAPPER.createObjectNode().put("id", "test-" + nowMs);
+    content.put("kind", "test").put(SEVERITY, severity).putNull("resolved");
+    content.put("summary", "This is a test of the route " + route.name() + ". Nothing is wrong");
+    return new Alert(content, true, nowMs, nowMs + Math.max(route.holdMs(), LEAST_TEST_MS));
+  }
+
+  /**
+   * A breach, proved or parked, has the severity that its rule had when it was found. A label must
+   * not change while its alert fires.
+   */
+  Alert ratedBy(Mission mission) {
+    if (!List.of("breach", "parked").contains(content.path("kind").asString())) {
+      return this;
+    }
+    String severity =
+        mission.rules().stream()
+            .filter(rule -> rule.name().equals(content.path("rule").asString("")))
+            .filter(rule -> rule.places().stream().anyMatch(at -> at.span().fromMs() <= startsMs))
+            .map(Setting.SEVERITY::in)
+            .reduce(content.path(SEVERITY).asString(), (_, later) -> later);
+    return new Alert(content.deepCopy().put(SEVERITY, severity), firing, startsMs, endsMs);
   }
 
   /** For one that 0.3.0 fired. With a new label it would be another alert, and never end. */

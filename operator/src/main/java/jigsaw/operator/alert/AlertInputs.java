@@ -3,6 +3,7 @@ package jigsaw.operator.alert;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import jigsaw.core.spec.Mission;
 import jigsaw.operator.alert.route.AlertRoute;
 import jigsaw.operator.incident.Incident;
 import jigsaw.operator.incident.IncidentAcknowledgements;
@@ -35,6 +36,8 @@ record AlertInputs(
     long doubtSinceMs,
     SendersHistory history,
     List<AlertRoute> routes,
+    Mission mission,
+    NearWatch.Seen near,
     long nowMs) {
   boolean judgesAll() {
     return judging && unheardShards.isEmpty();

@@ -142,20 +142,32 @@ final class AlertSender {
     }
   }
 
-  private void post(List<Alert> alerts, long nowMs) throws IOException, InterruptedException {
-    int status;
+  /** Sends a test alert once, and returns why that failed, or empty. */
+  String test(String severity, long nowMs) throws InterruptedException {
+    try {
+      int status = statusOfPost(List.of(Alert.test(route, severity, nowMs)), nowMs);
+      return status / 100 == 2 ? "" : "it answered with status " + status;
+    } catch (IOException e) {
+      return String.valueOf(e.getMessage());
+    }
+  }
+
+  private int statusOfPost(List<Alert> alerts, long nowMs)
+      throws IOException, InterruptedException {
     if (isWebhook()) {
       Alert alert = alerts.getFirst();
-      status =
-          receiver.post(
-              alert.forWebhook(origin),
-              Map.of("Idempotency-Key", alert.sentId() + "-" + alert.state()),
-              nowMs);
-    } else {
-      ArrayNode body = Json.MAPPER.createArrayNode();
-      alerts.forEach(alert -> body.add(alert.forAlertmanager(origin, nowMs)));
-      status = receiver.post(body, Map.of(), nowMs);
+      return receiver.post(
+          alert.forWebhook(origin),
+          Map.of("Idempotency-Key", alert.sentId() + "-" + alert.state()),
+          nowMs);
     }
+    ArrayNode body = Json.MAPPER.createArrayNode();
+    alerts.forEach(alert -> body.add(alert.forAlertmanager(origin, nowMs)));
+    return receiver.post(body, Map.of(), nowMs);
+  }
+
+  private void post(List<Alert> alerts, long nowMs) throws IOException, InterruptedException {
+    int status = statusOfPost(alerts, nowMs);
     if (status / 100 != 2) {
       String cause = "it answered with status " + status;
       fail(alerts, new Failure(nowMs, cause, BAD_CONTENT.contains(status)));

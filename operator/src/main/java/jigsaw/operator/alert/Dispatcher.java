@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -30,6 +31,9 @@ import jigsaw.operator.alert.route.AlertRoute;
 import jigsaw.operator.alert.route.SendingRegion;
 import jigsaw.operator.incident.Incident;
 import jigsaw.operator.incident.IncidentTracker;
+import jigsaw.operator.status.Regions;
+import jigsaw.shard.answer.MissionQueries;
+import jigsaw.shard.answer.Situation;
 import jigsaw.wire.Cursor;
 import jigsaw.wire.Placement;
 import tools.jackson.databind.JsonNode;
@@ -56,6 +60,7 @@ public final class Dispatcher {
 
   private static final long UNSETTLED_EVERY_MS = 1000;
   private static final long CHECK_NODES_EVERY_MS = 4000;
+  private static final long CHECK_PLACES_EVERY_MS = 1000;
   private static final long SAVE_EVERY_MS = 10_000;
   private static final String FAILURES = "failures";
 
@@ -70,6 +75,7 @@ public final class Dispatcher {
   private final Map<Integer, DeliveryCopier> copiers = new ConcurrentHashMap<>();
   private final NodeWatch nodes = new NodeWatch();
   private final RegionWatch regions;
+  private final NearWatch near = new NearWatch();
   private final Senders others = new Senders();
   private final TwinWaits twinWaits = new TwinWaits();
 
@@ -243,6 +249,30 @@ public final class Dispatcher {
     }
   }
 
+  /**
+   * Asks which places are near their limit, while this node sends to a route that wants them, until
+   * the thread is interrupted.
+   */
+  public void watchPlaces(MissionQueries queries, Supplier<Regions> regionsOfPlaces)
+      throws InterruptedException, ExecutionException {
+    while (true) {
+      if (own.stream().noneMatch(route -> route.nearLimit() && !route.hasEnded())) {
+        near.forget();
+      } else {
+        Situation found = queries.warnings().get();
+        // The mission may have changed meanwhile, and the later one has all the earlier's places.
+        near.note(configuration.get().mission(), regionsOfPlaces.get(), found, clockMs.getAsLong());
+      }
+      Thread.sleep(CHECK_PLACES_EVERY_MS);
+    }
+  }
+
+  /** Sends a test alert from this node, and returns why that failed, or empty. */
+  public String test(AlertRoute route, String severity) throws InterruptedException {
+    Configuration now = configuration.get();
+    return newAlertSender(route, now, SendingRegion.of(now)).test(severity, clockMs.getAsLong());
+  }
+
   /** The members of the control group come first. */
   private List<Integer> orderOf(Placement placement) {
     IntStream serving =
@@ -305,6 +335,8 @@ public final class Dispatcher {
             doubtSinceMs,
             history,
             routesIn(now),
+            now.mission(),
+            near.seen(),
             nowMs);
     for (AlertRoute route : routes) {
       alertSenders.computeIfAbsent(route, _ -> newAlertSender(route, now, region)).deliver(news);

@@ -99,6 +99,8 @@ public final class PageRehearsal {
                 0,
                 SendersHistory.UNBROKEN,
                 List.of(),
+                mission,
+                NearWatch.Seen.NOTHING,
                 nowMs))) {
       pending.delivered(alert, nowMs, nowMs);
       messages.accept(alert.content(), alert.firing());

@@ -80,6 +80,8 @@ final class PendingAlerts {
       }
     }
     risks.addDue(untoldRisks, news, due);
+    due.replaceAll(alert -> alert.ratedBy(news.mission()));
+    new NearAlerts(sent).addDue(firing, news, due);
     addOutages(news, due);
     addReset(news, due);
     Alert heartbeat = Alert.heartbeat(route, news.unheardShards(), news.nowMs());

@@ -575,6 +575,8 @@ class AlertSenderTest {
             doubtSinceMs,
             SendersHistory.restoredAt(restoredMs),
             List.of(),
+            shift.mission,
+            NearWatch.Seen.NOTHING,
             nowMs);
     for (Thread sending : alertSender.deliver(news)) {
       assertThatCode(sending::join).doesNotThrowAnyException();

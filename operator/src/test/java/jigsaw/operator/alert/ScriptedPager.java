@@ -32,6 +32,7 @@ final class ScriptedPager {
   Map<String, Long> regionsAway = Map.of();
   Map<Integer, Long> shards = Map.of();
   List<Integer> unheardShards = List.of();
+  NearWatch near = new NearWatch();
   boolean judging;
   long restoredMs;
   long handedOverMs;
@@ -87,6 +88,8 @@ final class ScriptedPager {
                   0,
                   new SendersHistory(restoredMs, Math.max(restoredMs, handedOverMs), superseded),
                   AlertRoute.served(configuration),
+                  configuration.mission(),
+                  near.seen(),
                   nowMs))) {
         AlertOrigin origin = new AlertOrigin("m", "ours", sender, "", List.of());
         messages.add(alert.forWebhook(origin));

@@ -34,6 +34,7 @@ import jigsaw.operator.access.Person;
 import jigsaw.operator.alert.Dispatcher;
 import jigsaw.operator.incident.IncidentAcknowledgements;
 import jigsaw.operator.incident.IncidentTracker;
+import jigsaw.operator.status.Regions;
 import jigsaw.regions.reads.FarCalls;
 import jigsaw.regions.reads.SliceShelf;
 import org.slf4j.Logger;
@@ -123,6 +124,12 @@ public final class OperatorEndpoints implements AutoCloseable {
             thread("other-regions", gateway::run),
             thread("incidents", () -> tracker.follow(listener)),
             thread("node-checks", dispatcher::watchNodes),
+            thread(
+                "near-limits",
+                () ->
+                    dispatcher.watchPlaces(
+                        services.queries(),
+                        () -> known.slice(known.own()).get(Regions.class, Regions::new))),
             thread("alerts", dispatcher::send),
             thread("deliveries", dispatcher::compare));
   }

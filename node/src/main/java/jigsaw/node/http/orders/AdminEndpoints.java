@@ -220,11 +220,14 @@ public final class AdminEndpoints {
 
   /** Refuses anything that a request asks beyond who gives it and why, which it may leave out. */
   static void requireNoTerms(Context request) {
+    JsonNode _ = termsOf(request, List.of("id", "who", "reason"));
+  }
+
+  /** The body of a request that is no order. It may be empty, and may have only those fields. */
+  static JsonNode termsOf(Context request, List<String> known) {
     Parameters _ = new Parameters(request);
     try {
-      if (!request.body().isBlank()) {
-        JsonNode _ = bodyOf(request, List.of("id", "who", "reason"));
-      }
+      return request.body().isBlank() ? Json.MAPPER.createObjectNode() : bodyOf(request, known);
     } catch (IllegalArgumentException | JacksonException e) {
       throw ApiException.badRequest(String.valueOf(e.getMessage()));
     }

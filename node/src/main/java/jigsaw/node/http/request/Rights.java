@@ -97,7 +97,13 @@ public final class Rights {
 
   /** They look up what they name as the caller sees it. */
   private static final Set<String> AS_SEEN =
-      Set.of("access-add", "access-confirm", "access-grant", "access-remove", "acknowledge");
+      Set.of(
+          "access-add",
+          "access-confirm",
+          "access-grant",
+          "access-remove",
+          "acknowledge",
+          "/v1/alerts/test");
 
   private Rights() {}
 

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import jigsaw.api.configuration.Configuration;
 import jigsaw.api.configuration.RefusedChangeException;
@@ -29,6 +30,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param addedMs when it got these terms. What was over by then is sent only if earlier terms owed
  *     it
  * @param holdMs how long an alert fires at least
+ * @param nearLimit whether it also gets the places that are near their limit
  * @param serial tells this receiver's deliveries from those of an earlier one under the same name
  * @param endedMs when it was edited or removed, or 0
  * @param earlier what had this name before
@@ -45,6 +47,7 @@ public record AlertRoute(
     long heartbeatMs,
     long addedMs,
     long holdMs,
+    boolean nearLimit,
     String serial,
     long endedMs,
     List<AlertRoute> earlier) {
@@ -58,6 +61,7 @@ public record AlertRoute(
           "unknown_after",
           "heartbeat",
           "hold",
+          "near_limit",
           "headers",
           "secret",
           "proxy");
@@ -113,6 +117,7 @@ public record AlertRoute(
         usualMs,
         addedMs,
         0,
+        false,
         "",
         0,
         List.of());
@@ -159,6 +164,7 @@ public record AlertRoute(
         heartbeatMs,
         addedMs,
         holdMs,
+        nearLimit,
         serial,
         endedMs,
         before);
@@ -177,6 +183,7 @@ public record AlertRoute(
         heartbeatMs,
         addedMs,
         holdMs,
+        nearLimit,
         serial,
         atMs,
         List.of());
@@ -196,6 +203,7 @@ public record AlertRoute(
         heartbeatMs,
         Math.max(addedMs, sinceMs),
         holdMs,
+        nearLimit,
         serial,
         endedMs,
         earlier.stream().map(was -> was.lentBy(home, sinceMs)).toList());
@@ -222,6 +230,7 @@ public record AlertRoute(
     json.put("holdMs", json.path("holdMs").asLong(Durations.parse(usualHold(format))));
     json.putIfAbsent("options", Json.MAPPER.valueToTree(ReceiverOptions.NONE));
     json.putIfAbsent("sight", Json.MAPPER.valueToTree(GiversSight.ALL));
+    json.put("nearLimit", json.path("nearLimit").asBoolean(false));
     json.put("endedMs", json.path("endedMs").asLong(0)).putArray("earlier");
     return Json.MAPPER.treeToValue(
         json.put("serial", json.path("serial").asString("")), AlertRoute.class);
@@ -231,6 +240,9 @@ public record AlertRoute(
     ObjectNode json = Json.MAPPER.valueToTree(this);
     if (sight.regions().isEmpty()) {
       json.remove("sight");
+    }
+    if (!nearLimit) {
+      json.remove("nearLimit");
     }
     return Json.MAPPER.writeValueAsString(json);
   }
@@ -252,7 +264,15 @@ public record AlertRoute(
     long unknownAfterMs = duration(body, "unknown_after", IncidentBook.LEAST_WAIT_MS);
     long heartbeatMs = duration(body, "heartbeat", 1000);
     long holdMs = Durations.parse(body.path("hold").asString(usualHold(format)));
+    if (body.has("near_limit") && !body.get("near_limit").isBoolean()) {
+      throw new IllegalArgumentException("near_limit must be true or false");
+    }
+    boolean nearLimit = body.path("near_limit").asBoolean(false);
     return (current, nowMs) -> {
+      if (nearLimit && !FormatChange.WARNINGS.isInUse()) {
+        throw new RefusedChangeException(
+            "a route can get warnings only after 'jigsaw cluster finalize'");
+      }
       Optional<AlertRoute> replaced = stored(name, current);
       String serial =
           replaced
@@ -276,6 +296,7 @@ public record AlertRoute(
               heartbeatMs,
               nowMs,
               holdMs,
+              nearLimit,
               serial,
               0,
               List.of());
@@ -324,6 +345,15 @@ public record AlertRoute(
             || incident.concerns(regions));
   }
 
+  /** Whether it gets that place's warnings. {@code isOf} says whether the place is a region's. */
+  public boolean carriesWarning(String rule, String place, Predicate<String> isOf) {
+    return nearLimit
+        && !hasEnded()
+        && (rules.isEmpty() || rules.contains(rule))
+        && sight.holds(rule, place)
+        && (regions.isEmpty() || regions.stream().anyMatch(isOf));
+  }
+
   public Receiver receiver() {
     return new Receiver(url, options);
   }
@@ -338,7 +368,8 @@ public record AlertRoute(
     regions.forEach(json.putArray("regions")::add);
     return json.put("unknown_after", Durations.format(unknownAfterMs))
         .put("heartbeat", Durations.format(heartbeatMs))
-        .put("hold", Durations.format(holdMs));
+        .put("hold", Durations.format(holdMs))
+        .put("near_limit", nearLimit);
   }
 
   private static long duration(JsonNode body, String field, long leastMs) {

@@ -40,6 +40,10 @@ public record GiversSight(List<String> regions, Set<List<String>> places) {
     return new GiversSight(names, open);
   }
 
+  boolean holds(String rule, String place) {
+    return regions.isEmpty() || places.contains(List.of(rule, place));
+  }
+
   boolean holds(Incident incident) {
     return regions.isEmpty()
         || !Collections.disjoint(

@@ -7,6 +7,8 @@ import java.util.concurrent.Callable;
 import jigsaw.cli.io.OrderOptions;
 import jigsaw.cli.io.Output;
 import jigsaw.cli.io.RegionOption;
+import jigsaw.client.UnreachableException;
+import jigsaw.client.admin.AlertTests;
 import jigsaw.files.text.InputException;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.TextFile;
@@ -15,12 +17,18 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "alerts",
     description = "Sets where alerts go.",
-    subcommands = {AlertsCommand.Add.class, AlertsCommand.Remove.class, AlertsCommand.Routes.class})
+    subcommands = {
+      AlertsCommand.Add.class,
+      AlertsCommand.Remove.class,
+      AlertsCommand.Routes.class,
+      AlertsCommand.Test.class
+    })
 public final class AlertsCommand {
   @Command(
       name = "add",
@@ -64,6 +72,11 @@ public final class AlertsCommand {
     private @Nullable String hold;
 
     @Option(
+        names = "--near-limit",
+        description = "Also send a warning for each place that comes near its limit.")
+    private boolean nearLimit;
+
+    @Option(
         names = "--header",
         paramLabel = "'NAME: VALUE'",
         description = "Sent with each message; may be repeated.")
@@ -91,6 +104,9 @@ public final class AlertsCommand {
       order.takeRegions().forEach(route.putArray("regions")::add);
       if (hold != null) {
         route.put("hold", hold);
+      }
+      if (nearLimit) {
+        route.put("near_limit", true);
       }
       addReceiverOptions(route);
       order.send(
@@ -124,6 +140,35 @@ public final class AlertsCommand {
     @Override
     public Integer call() {
       order.send("alerts-remove", Json.MAPPER.createObjectNode().put("name", name));
+      return 0;
+    }
+  }
+
+  @Command(name = "test", description = "Sends a test alert to a route, and says if it arrived.")
+  static final class Test implements Callable<Integer> {
+    @Parameters(paramLabel = "NAME", description = "The route's name.")
+    private String name = "";
+
+    @Option(
+        names = "--severity",
+        paramLabel = "S",
+        description = "warning (the default) or critical.")
+    private String severity = "warning";
+
+    @Mixin private RegionOption cluster = new RegionOption();
+
+    @Override
+    public Integer call() {
+      JsonNode outcome = AlertTests.send(cluster.folder(), name, severity);
+      String node = outcome.path("node").asString();
+      if (!outcome.path("delivered").asBoolean()) {
+        throw new UnreachableException(
+            "%s could not deliver the test alert to %s: %s"
+                .formatted(node, name, outcome.path("failure").asString()));
+      }
+      try (Output out = new Output()) {
+        out.text(Output.printable(name + " has taken a test alert from " + node + "."));
+      }
       return 0;
     }
   }

@@ -128,7 +128,17 @@ static bool write_lines(jr_link *link) {
   return size >= 0 || errno == EAGAIN || errno == EINTR || errno == EPIPE;
 }
 
-/* Replies are flat objects with no spaces, and a quote within a text has a backslash before it. So
+/* Adds the text that follows the key. A name has no control character, so only a quote or a
+ * backslash in it is escaped. */
+static void take_name(jr_text *name, const char *reply, const char *key) {
+  const char *at = strstr(reply, key);
+  for (at = at ? at + strlen(key) : ""; *at && *at != '"'; at++) {
+    if (*at == '\\' && at[1]) at++;
+    jr_text_add(name, at, 1);
+  }
+}
+
+/* Replies have no spaces, and a quote within a text has a backslash before it. So
  * a search finds only real fields. Returns whether the connection may go on. */
 static bool take_reply(jr_link *link, const char *reply, int64_t *answered) {
   bool accepted = strstr(reply, "\"recorded\":true") != NULL;
@@ -143,8 +153,12 @@ static bool take_reply(jr_link *link, const char *reply, int64_t *answered) {
   link->accepted = accepted;
   if (accepted && sent.greets) jr_outbox_note_interruption_heard(link->outbox);
   link->promised |= accepted && sent.promises;
-  if ((accepted || sent.kept) && sent.number > *answered) *answered = sent.number;
-  if (!accepted) {
+  const char *breach = strstr(reply, "\"would_break\":{");
+  if ((accepted || breach || sent.kept) && sent.number > *answered) *answered = sent.number;
+  if (breach) {
+    take_name(&link->broken_rule, breach, "\"rule\":\"");
+    take_name(&link->broken_place, breach, "\"place\":\"");
+  } else if (!accepted) {
     char message[1024];
     snprintf(message, sizeof message, "the agent refused line %" PRId64 ": %s", sent.number, reply);
     link->on_trouble(link->context, message);

@@ -36,6 +36,7 @@ typedef struct {
   jr_sent awaited[JR_WINDOW];
   size_t oldest, awaited_count;
   jr_text unwritten, unread;
+  jr_text broken_rule, broken_place; /* Of a `would_break`, until its owner frees them. */
 } jr_link;
 
 bool jr_link_is_idle(const jr_link *link);

@@ -22,6 +22,7 @@ struct jigsaw_source {
   jr_link link;
   int tolerance_ms;
   bool crashed;
+  bool would_break; /* Whether the last action was refused for that. */
   bool closed; /* From within an action's function, so it is freed only after that. */
   int open_actions;
   int64_t opened_at_ms; /* As an uptime. */
@@ -64,7 +65,13 @@ static int describe(jr_link *link, const jigsaw_options *options) {
   return link->source.failed || link->concerns.failed ? -ENOMEM : 0;
 }
 
+static void forget_breach(jr_link *link) {
+  jr_text_free(&link->broken_rule);
+  jr_text_free(&link->broken_place);
+}
+
 static void release(jigsaw_source *source) {
+  forget_breach(&source->link);
   jr_forks_unwatch(&source->forks);
   jr_link_hang_up(&source->link);
   jr_text_free(&source->link.source);
@@ -438,8 +445,10 @@ static int record_first(jigsaw_source *source, const char *type, const jr_text *
   } else {
     *action = (open_action){.source = source, .began_ms = time.ms - time.lead_ms};
     source->open_actions++;
+    forget_breach(link); /* An earlier action's reply may have come late. */
     jr_link_send_once(link, number, &line);
     result = await_reply(link, action->began_ms + source->tolerance_ms) ? 0 : -ECANCELED;
+    if (link->broken_rule.bytes) result = -EPERM;
   }
   jr_text_free(&line);
   return result;
@@ -464,6 +473,11 @@ static void finish(open_action *action) {
   if (is_last && source->closed) release(source);
 }
 
+jigsaw_breach jigsaw_would_break(const jigsaw_source *source) {
+  if (!source->would_break) return (jigsaw_breach){NULL, NULL};
+  return (jigsaw_breach){source->link.broken_rule.bytes, source->link.broken_place.bytes};
+}
+
 int jigsaw_act(jigsaw_source *source, const jigsaw_event *event, void (*action)(void *context),
                void *context) {
   if (!is_own(source)) return -ECHILD;
@@ -471,8 +485,10 @@ int jigsaw_act(jigsaw_source *source, const jigsaw_event *event, void (*action)(
   __attribute__((cleanup(finish))) open_action opened = {0};
   jr_text fields = {0};
   int result = write_fields(&fields, event);
+  if (event->unless_breach) jr_text_format(&fields, ",\"unless_breach\":true");
   if (!result) result = record_first(source, event->type, &fields, &opened);
   jr_text_free(&fields);
+  source->would_break = result == -EPERM && source->link.broken_rule.bytes;
   if (result) return result;
   source->link.has_fix |= is_fix(event);
   /* The last fifth of the tolerance is left for the action. */

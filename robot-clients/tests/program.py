@@ -3,6 +3,7 @@
 A driver takes one command a line, with tabs between its words, and answers `ok` or `error`:
 
     record|act TYPE LAT LON KIND AMOUNT T UNTIL NOTE_IN_HEX DELAY_MS     0 leaves a field out
+    unless ...                                               acts unless that would break a rule
     note ...                                                 adds to the log that `recover` gives
     alive, idle MS, flush MS, end MS, recover, recovered FROM UNTIL
     fork record ...                                          in a child, which lives on for 10 s

@@ -197,6 +197,23 @@ class Cases(unittest.TestCase):
         self.assert_numbers([agent.take()], 2)
         self.assertTrue(acted.result())
 
+    def test_an_action_that_would_break_a_rule_is_not_done_and_is_no_trouble(self) -> None:
+        program, agent = self.first(20_000)
+        breach = {"rule": 'a "rule":"b"', "place": "caf\u00e9 \\ 1"}
+        reply = {"recorded": False, "would_break": breach}
+        acted = self.pool.submit(program.report, "unless", "collect", "a")
+        text = json.dumps(reply, separators=(",", ":"), ensure_ascii=False)
+        action = agent.take(text.encode() + b"\n")
+        self.assertIs(action["unless_breach"], True)
+        self.assertFalse(acted.result())
+        self.assertEqual(program.troubles, ["would break {rule} at {place}".format(**breach)])
+        over = agent.take()
+        self.assertNotIn("acting", over)
+        acted = self.pool.submit(program.report, "unless", "collect", "b")
+        self.assert_numbers([action, over, agent.take()], 1, 1, 2)
+        self.assertTrue(acted.result())
+        self.assertEqual(list(program.done), ["b"])
+
     def test_a_torn_tail_costs_only_itself(self) -> None:
         program = self.start(first=True)
         program.record("position", "a", "b", "torn")

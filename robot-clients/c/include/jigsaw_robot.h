@@ -57,7 +57,13 @@ typedef struct {
   const jigsaw_field *fields;
   size_t field_count;
   const double *agl, *amsl; /* Metres above the ground, and above the sea. NaN is left out too. */
+  bool unless_breach;       /* For jigsaw_act: do not act if that is known to break a rule. */
 } jigsaw_event;
+
+/* The names of a rule that an action would break, and of the place. */
+typedef struct {
+  const char *rule, *place;
+} jigsaw_breach;
 
 /* Opens a source, whether or not the agent is running. -EBUSY: it is open already. */
 JIGSAW_API JIGSAW_CHECK int jigsaw_open(jigsaw_source **source, const jigsaw_options *options);
@@ -66,11 +72,16 @@ JIGSAW_API JIGSAW_CHECK int jigsaw_open(jigsaw_source **source, const jigsaw_opt
  * Otherwise it returns within twice the tolerance, and you may call it again:
  *   -ENOTCONN   the agent is not answering, and nothing was recorded
  *   -ECANCELED  it has refused the event, or has not answered in time. If it took it, that counts
+ *   -EPERM      with `unless_breach`: it would break a rule, and nothing was recorded
  * `action` should only trigger the deed: if it returns after the tolerance has run out, that time
  * is recorded as doubt. So is a kill after that. The robot's log waits until it returns or throws,
  * so it must not leave by longjmp. */
 JIGSAW_API JIGSAW_CHECK int jigsaw_act(jigsaw_source *source, const jigsaw_event *event,
                                        void (*action)(void *context), void *context);
+
+/* After -EPERM, says what the action would have broken. The names last until the next jigsaw_act
+ * or jigsaw_close. After any other result of jigsaw_act they are NULL. */
+JIGSAW_API jigsaw_breach jigsaw_would_break(const jigsaw_source *source);
 
 /* Keeps an event, and never waits for the agent. After 0 it is synced, and is sent until it is
  * answered. After an error, such as -ENOBUFS for max_bytes, the agent records doubt since the

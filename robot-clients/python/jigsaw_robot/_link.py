@@ -47,6 +47,7 @@ class Link:
     ) -> None:
         self.boot = boot_id()
         self.accepted = False  # Whether the latest reply said `recorded`.
+        self.would_break: dict[str, str] | None = None  # The same for its `would_break`.
         self.promised = False  # Whether it has accepted `records_first` on this connection.
         self.has_fix = False  # Only since a fix of this run can it say "not moved".
         self.acting_ms = 0  # The time of the earliest open action, which each new line names.
@@ -212,13 +213,14 @@ class Link:
                 sent = self._awaited.popleft()
                 self._lines_in_flight -= sent.kept
                 self.accepted = reply["recorded"] is True
+                self.would_break = reply.get("would_break")
                 if self.accepted and sent.greets:
                     self._outbox.note_interruption_heard()
                 if self.accepted:
                     self.promised |= sent.promises
-                else:
+                elif not self.would_break:
                     refusals.append(f"the agent refused line {sent.number}: {reply.get('error')}")
-                if sent.kept or self.accepted:
+                if sent.kept or self.accepted or self.would_break:
                     answered = max(answered, sent.number)
         finally:
             self._outbox.forget_through(answered)

@@ -52,6 +52,18 @@ class NotRecordedError(Exception):
     """The action was not done, since the agent did not confirm its record in time."""
 
 
+class WouldBreakError(NotRecordedError):
+    """The action was neither recorded nor done, since it would break that rule at that place."""
+
+    def __init__(self, rule: str, place: str) -> None:
+        super().__init__(rule, place)
+        self.rule = rule
+        self.place = place
+
+    def __str__(self) -> str:
+        return f"it would break {self.rule} at {self.place}"
+
+
 class _OpenAction(NamedTuple):
     t_ms: int
     began_ms: int  # The same as an uptime.
@@ -139,7 +151,15 @@ class Source:
         _OPEN.add(self)
         self._link.exchange()
 
-    def act(self, action: Callable[[], _T], type: str, /, **fields: object) -> _T:
+    def act(
+        self,
+        action: Callable[[], _T],
+        type: str,
+        /,
+        *,
+        unless_breach: bool = False,
+        **fields: object,
+    ) -> _T:
         """Records the event, and calls `action` only if the agent confirms that in time.
 
         Otherwise it raises NotRecordedError, within twice the tolerance, and you may call it
@@ -147,10 +167,15 @@ class Source:
         if it returns after the tolerance has run out, that time is recorded as doubt. If it returns
         a future or something to await, as an `async def` does, its time runs until that is done.
         Until then the robot's log waits, and a kill after the tolerance is doubt too.
+
+        With `unless_breach` it raises WouldBreakError if the agent knows that the action would
+        break a rule. The agent may not know, so a breach is still possible.
         """
         if not self._records_first:
             raise ValueError("act needs a source that is opened with records_first=True")
         check(type, fields)
+        if unless_breach:
+            fields["unless_breach"] = True
         opened: list[_OpenAction] = []
         runs = False
 
@@ -492,6 +517,8 @@ class Source:
         link.acting_ms = self._open_actions[0].t_ms
         link.send_once(number, text_of(self._name, type, number, t_ms, fields, link.acting_ms))
         if not self._await_reply(action.began_ms + self._tolerance_ms):
+            if link.would_break:
+                raise WouldBreakError(link.would_break["rule"], link.would_break["place"])
             raise NotRecordedError("the agent has refused it, or has not answered in time")
         link.has_fix |= is_fix(type, fields)
         # The last fifth of the tolerance is left for the action.
@@ -501,7 +528,7 @@ class Source:
     def _await_reply(self, until_ms: int) -> bool:
         """Whether the one line in flight is accepted by then. A new connection cannot tell."""
         link = self._link
-        link.accepted = False
+        link.accepted, link.would_break = False, None
         while link.awaits_reply() and uptime_ms() < until_ms:
             link.exchange(max(0, until_ms - uptime_ms()))
         return link.accepted

@@ -1,4 +1,5 @@
 /* Calls the C client as it is told. program.py describes the commands. */
+#include <errno.h>
 #include <inttypes.h>
 #include <jigsaw_robot.h>
 #include <poll.h>
@@ -54,8 +55,13 @@ static int report(jigsaw_source *source, char **words) {
     own_log[noted++] = event;
     return 0;
   }
-  int result = strcmp(words[COMMAND], "act") == 0 ? jigsaw_act(source, &event, action, words)
-                                                  : jigsaw_record(source, &event);
+  event.unless_breach = strcmp(words[COMMAND], "unless") == 0;
+  bool acts = event.unless_breach || strcmp(words[COMMAND], "act") == 0;
+  int result = acts ? jigsaw_act(source, &event, action, words) : jigsaw_record(source, &event);
+  if (result == -EPERM) {
+    jigsaw_breach breach = jigsaw_would_break(source);
+    printf("trouble would break %s at %s\n", breach.rule, breach.place);
+  }
   free(note);
   return result;
 }

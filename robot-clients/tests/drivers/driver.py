@@ -8,7 +8,7 @@ import sys
 import time
 from typing import Any
 
-from jigsaw_robot import NotRecordedError, Source
+from jigsaw_robot import NotRecordedError, Source, WouldBreakError
 
 OWN_LOG: list[dict[str, Any]] = []
 
@@ -18,7 +18,7 @@ def say(text: str) -> None:
 
 
 def run(source: Source, command: str, words: list[str]) -> object:
-    if command in ("record", "act", "note"):
+    if command in ("record", "act", "unless", "note"):
         type, lat, lon, kind, amount, t, until, note, delay_ms = words
         event: dict[str, Any] = {"kind": kind, "amount": int(amount), "t": int(t)}
         event.update(lat=float(lat), lon=float(lon), until=int(until))
@@ -31,6 +31,12 @@ def run(source: Source, command: str, words: list[str]) -> object:
 
         if command == "act":
             source.act(action, type, **event)
+        elif command == "unless":
+            try:
+                source.act(action, type, unless_breach=True, **event)
+            except WouldBreakError as breach:
+                say(f"trouble would break {breach.rule} at {breach.place}")
+                raise
         elif command == "note":
             OWN_LOG.append({"type": type, **event})
         else:

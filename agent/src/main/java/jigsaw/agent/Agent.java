@@ -13,6 +13,7 @@ import jigsaw.agent.link.SquadRoute;
 import jigsaw.agent.link.Uplink;
 import jigsaw.agent.mission.Member;
 import jigsaw.agent.mission.RulebookCompiler.Own;
+import jigsaw.agent.news.BreachGuard;
 import jigsaw.agent.repair.Advice;
 import jigsaw.agent.spool.KeptBriefing;
 import jigsaw.agent.spool.KeptStamps;
@@ -70,6 +71,7 @@ public final class Agent {
   private final Batcher batcher;
   private final Recorder recorder;
   private final Merge merge;
+  private final BreachGuard guard;
   private final Timekeeper time;
   private final Alarm stagedAlarm;
   private final SyncedAnswers syncedAnswers;
@@ -152,7 +154,7 @@ public final class Agent {
     }
     uplink.recall(group.clusterCache().nodes());
     group.clusterCache().partner().ifPresent(uplink::recall);
-    log.unmirrored().onDropping(this::reportUnmirrored);
+    log.unmirrored().onDropping(seq -> report(Trouble.Kind.UNMIRRORED, Trouble.ofDropping(seq)));
     keyIsUnknown =
         group.robotClock().isRobotsOwn()
             && !mission.agents().get(log.agent()).key().equals(member.key().publicBase64());
@@ -161,8 +163,10 @@ public final class Agent {
     Advice advice =
         new Advice(() -> known.rulebook(), words -> report(Trouble.Kind.LASTING_DOUBT, words));
     merge = new Merge(group, log, recorder, advice);
+    guard = new BreachGuard(group.rulebook(), log, group::presentMs, uplink::follow);
     time =
-        new Timekeeper(group, log, merge, recorder, advice, uplink::holdBack, this::reportDamage);
+        new Timekeeper(
+            group, log, merge, recorder, advice, guard, uplink::holdBack, this::reportDamage);
     syncedAnswers = new SyncedAnswers(group.loop(), group.spool());
     stagedAlarm = new Alarm(group.loop(), this::tendStaged);
     markerSigner =
@@ -216,6 +220,11 @@ public final class Agent {
     long nowMs = group.clockMs().getAsLong();
     Line line = Line.of(event.timeMs() > nowMs ? event.stamped(0, nowMs) : event);
     return take(line).refusal() == null ? log.last() : null;
+  }
+
+  /** A robot's own agent starts it. That of a trace or a gateway does not. */
+  public BreachGuard guard() {
+    return guard;
   }
 
   /** Takes a robot's line, whose times are by its system clock. */
@@ -373,6 +382,7 @@ public final class Agent {
 
   /** Marks the windows that have ended. A timer does this; call it if the clock has leapt. */
   public void markEndedWindows() {
+    guard.review();
     if (time.wantsSample()) {
       uplink.askTime();
     }
@@ -463,6 +473,9 @@ public final class Agent {
     if (keyIsUnknown) {
       uplink.withhold();
     }
+    if (group.robotClock().isRobotsOwn()) {
+      guard.start();
+    }
     uplink.connect(connectDelayMs);
     markEndedWindows();
   }
@@ -481,14 +494,6 @@ public final class Agent {
 
   void report(Trouble.Kind kind, String cause) {
     group.listener().trouble(new Trouble(kind, log.agent(), name + ": " + cause));
-  }
-
-  private void reportUnmirrored(long firstSeq) {
-    report(
-        Trouble.Kind.UNMIRRORED,
-        ("it has no room to keep events until they are mirrored, and drops the oldest, from number %d on."
-                + " They would be lost with the region's machines")
-            .formatted(firstSeq));
   }
 
   private void reportDamage() {
@@ -537,6 +542,7 @@ public final class Agent {
 
   private void adopt(boolean isClustersWord) {
     monitor.follow(known.rulebook(), known.agent());
+    guard.follow(known.rulebook(), known.agent());
     recorder.follow(rows().service());
     merge.follow(rows(), isClustersWord);
     long endsMs = Math.min(mission().endsMs(), group.stopsMs());
@@ -595,17 +601,7 @@ public final class Agent {
       if (cause == ToAgent.Reject.Cause.OUTSIDE_MISSION) {
         log.noteOutsideMission(items.windows());
       }
-      String reason =
-          switch (cause) {
-            case CONFLICT -> "the cluster holds another account of them";
-            case BAD_SIGNATURE -> "the roster has another key for this agent";
-            case OUTSIDE_MISSION -> "they are outside the cluster's mission";
-            case FUTURE_DATED -> "they are dated in the future";
-          };
-      report(
-          Trouble.Kind.REJECTED,
-          "events %s and markers %s were rejected: %s"
-              .formatted(items.events(), items.windows(), reason));
+      report(Trouble.Kind.REJECTED, Trouble.ofRejection(cause, items));
     }
 
     @Override
@@ -718,6 +714,11 @@ public final class Agent {
           monitor.learn(seen.rule(), site, seen.kind(), seen.timeMs());
         }
       }
+    }
+
+    @Override
+    public void heard(ToAgent.News news) {
+      guard.hear(news);
     }
 
     @Override

@@ -158,6 +158,24 @@ public record Line(
     return with(Flag.RECORDS_FIRST);
   }
 
+  /** See {@link Flag#UNLESS_BREACH}. */
+  public Line unlessBreach() {
+    return with(Flag.UNLESS_BREACH);
+  }
+
+  /** The same without that condition. */
+  Line unconditional() {
+    return claims.has(Flag.UNLESS_BREACH) ? with(claims.without(Flag.UNLESS_BREACH)) : this;
+  }
+
+  /**
+   * What stands for an action that is not to be done: a recovery of nothing. That takes the line's
+   * number, so that its source shows no gap, and adds nothing to the log.
+   */
+  Line withoutAction() {
+    return as(Kind.RECOVERED).with(Event.blind(timeMs(), 0, 0, timeMs(), Concerns.action("")));
+  }
+
   /** See {@link Flag#SHOWS_LOSSES}. */
   public Line showingLosses() {
     return with(Flag.SHOWS_LOSSES);

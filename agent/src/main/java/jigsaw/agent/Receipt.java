@@ -1,5 +1,6 @@
 package jigsaw.agent;
 
+import jigsaw.agent.news.WouldBreak;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,12 +11,28 @@ import org.jspecify.annotations.Nullable;
  * @param undated its time is not known within the tolerance, so its event is a blind that quotes it
  * @param refusal why it is not recorded, or null. If it told of an action, doubt is recorded
  *     instead
+ * @param wouldBreak set if it was given {@linkplain Line#unlessBreach unless it breaks a rule}, and
+ *     is refused for that. This refusal is no doubt
  */
-public record Receipt(long seq, boolean repeat, boolean undated, @Nullable String refusal) {
+public record Receipt(
+    long seq,
+    boolean repeat,
+    boolean undated,
+    @Nullable String refusal,
+    @Nullable WouldBreak wouldBreak) {
   static final Receipt NOTED = of(0);
   static final Receipt REPEAT = new Receipt(0, true, false, null);
   static final Receipt FULL = refused("the spool is full or has failed");
   static final Receipt SLOW = refused("the disk has not synced it in 30 s; it may still be stored");
+
+  public Receipt(long seq, boolean repeat, boolean undated, @Nullable String refusal) {
+    this(seq, repeat, undated, refusal, null);
+  }
+
+  public static Receipt of(WouldBreak breach) {
+    String cause = "it would break %s at %s".formatted(breach.rule(), breach.place());
+    return new Receipt(0, false, false, cause, breach);
+  }
 
   /** Whether it was refused for now, and may be given again. */
   public boolean mayRetry() {

@@ -93,6 +93,12 @@ final class ResentLines {
     return repeat ? Finding.REPEAT : same == null ? findUnseen(line, seen) : Finding.NEW;
   }
 
+  /** Whether this very line, with the same time, has been remembered and is not forgotten yet. */
+  boolean isKept(Line line) {
+    SeenLine same = line.isNumbered() ? staging.seen(line.source()).get(contentOf(line)) : null;
+    return same != null && same.saidMs() == line.timing().saidMs();
+  }
+
   /** Also if that line still waits for the cluster's time. */
   long lastNumberOf(String source) {
     SourceState counted = staging.source(source);

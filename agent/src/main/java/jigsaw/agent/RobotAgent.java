@@ -1,5 +1,7 @@
 package jigsaw.agent;
 
+import static jigsaw.agent.mission.EventChecks.e7;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -10,7 +12,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,16 +25,13 @@ import jigsaw.agent.clock.Boot;
 import jigsaw.agent.clock.RobotClock;
 import jigsaw.agent.clock.SteadyClock;
 import jigsaw.agent.link.Alarm;
+import jigsaw.agent.mission.EventChecks;
 import jigsaw.agent.mission.Member;
 import jigsaw.core.log.Event;
-import jigsaw.core.log.EventType;
-import jigsaw.core.log.RecoveredSpan;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.scope.Briefing;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
-import jigsaw.files.mission.Names;
-import jigsaw.files.trace.ActionLookalikes;
 import jigsaw.host.Dialer;
 import jigsaw.host.Loop;
 import jigsaw.net.ClusterTrust;
@@ -63,8 +61,6 @@ public final class RobotAgent implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(10);
 
   private static final long CLOSE_SECONDS = 60;
-
-  private record Kinds(Mission of, Set<String> names) {}
 
   /** Who the robot is, and for which cluster. */
   public record Enrolment(
@@ -130,7 +126,7 @@ public final class RobotAgent implements AutoCloseable {
   private final Agent agent;
   private final Path folder;
   private final TimedActions actions;
-  private volatile Kinds kinds;
+  private final EventChecks checks;
 
   /**
    * Recovers the spool in the folder, or makes one, and starts to connect.
@@ -171,7 +167,7 @@ public final class RobotAgent implements AutoCloseable {
       long stopsMs)
       throws IOException {
     name = enrolment.name();
-    kinds = new Kinds(enrolment.mission(), Names.kindsOf(enrolment.mission()));
+    checks = new EventChecks(enrolment.mission());
     Rulebook rulebook = new Rulebook(enrolment.mission());
     int index = enrolment.mission().agents().size() - 1;
     // A log that has begun may have had its key rotated. Only the cluster knows, and is asked.
@@ -298,9 +294,17 @@ public final class RobotAgent implements AutoCloseable {
    * @return whether it has run
    */
   public boolean act(Event event, Runnable action) {
-    Line record;
+    return act(event, action, false);
+  }
+
+  /**
+   * With {@code unlessBreach} and after {@link #recordFirst}, an action that would break a rule is
+   * neither recorded nor run. {@link NotRecordedException#wouldBreak} then says which.
+   */
+  public boolean act(Event event, Runnable action, boolean unlessBreach) {
+    Line record = Line.of(event).onArrival();
     try {
-      record = checked(Line.of(event).onArrival()).onSteadyClock(clock);
+      record = checked(unlessBreach ? record.unlessBreach() : record).onSteadyClock(clock);
     } catch (IllegalArgumentException e) {
       throw new NotRecordedException(name + ": " + join(refuse(e)).refusal());
     }
@@ -529,31 +533,14 @@ public final class RobotAgent implements AutoCloseable {
   }
 
   /** Throws IllegalArgumentException with the cause. */
-  @SuppressWarnings("ReferenceEquality") // After a restore, two missions can have one version.
   private Line checked(Line line) {
-    String defect = line.event().defect();
-    if (defect != null) {
-      throw new IllegalArgumentException("the event cannot be recorded: " + defect);
-    }
-    if (line.event().type() == EventType.OTHER && line.event().label().equals(RecoveredSpan.TYPE)) {
-      throw new IllegalArgumentException("only the agent writes that event; say Line.recovered");
-    }
-    Kinds known = kinds;
-    Mission latest = mission();
-    if (known.of != latest) {
-      known = new Kinds(latest, Names.kindsOf(latest));
-      kinds = known;
-    }
-    if (line.event().type() != EventType.OTHER
-        || !latest.ownActions().contains(line.event().label())) {
-      ActionLookalikes.refuse(line.event(), known.names);
-    }
+    checks.require(line.event(), mission());
     return line;
   }
 
   private long seqOf(Receipt receipt) {
     if (receipt.refusal() != null) {
-      throw new NotRecordedException(name + ": " + receipt.refusal());
+      throw new NotRecordedException(name + ": " + receipt.refusal(), receipt.wouldBreak());
     }
     return receipt.seq();
   }
@@ -612,12 +599,5 @@ public final class RobotAgent implements AutoCloseable {
         () -> virtual ? Kernel.hardwareLeadMs().orElse(Boot.UNTOLD) : Boot.UNTOLD,
         Kernel.clockUnsetSinceMs().orElse(Boot.UNTOLD),
         RawClock::settingMicros);
-  }
-
-  private static int e7(double degrees) {
-    if (!(Math.abs(degrees) <= 180)) {
-      throw new IllegalArgumentException(degrees + " is not a latitude or longitude");
-    }
-    return (int) Math.round(degrees * 1e7);
   }
 }

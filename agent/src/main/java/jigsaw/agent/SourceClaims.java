@@ -42,11 +42,20 @@ public record SourceClaims(int flags, @Nullable NumbersId numbersId, long acting
     /**
      * Only the kernel says that the clock has not been set since its time. See {@link FirstLines}.
      */
-    KERNELS_WORD
+    KERNELS_WORD,
+    /**
+     * On an action of a source that records first: it is to be refused if it would break a rule.
+     * The agent takes this off before it stores the line.
+     */
+    UNLESS_BREACH
   }
 
   boolean has(Flag flag) {
     return (flags & (1 << flag.ordinal())) != 0;
+  }
+
+  SourceClaims without(Flag flag) {
+    return new SourceClaims(flags & ~(1 << flag.ordinal()), numbersId, actingMs);
   }
 
   SourceClaims with(Flag flag) {

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import jigsaw.agent.clock.RobotClock;
+import jigsaw.agent.news.BreachGuard;
+import jigsaw.agent.news.WouldBreak;
 import jigsaw.agent.repair.Advice;
 import jigsaw.agent.repair.StandIns;
 import jigsaw.agent.spool.SourceState;
@@ -13,6 +15,7 @@ import jigsaw.agent.spool.Staging;
 import jigsaw.core.log.Concerns;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a robot's lines the cluster's time. While it is not sure of that, they wait in the spool,
@@ -35,6 +38,11 @@ final class Timekeeper {
   private static final long NEXT_PAGE_MS = 500;
 
   private final Map<String, Concerns> named = new HashMap<>(0);
+
+  /** By source, what its last sign of life said, also while that waits for the cluster's time. */
+  private final Map<String, Boolean> recordsFirst = new HashMap<>(0);
+
+  private final BreachGuard guard;
   private final RobotClock clock;
 
   private final ResentLines repeats;
@@ -68,9 +76,11 @@ final class Timekeeper {
       Merge merge,
       Recorder recorder,
       Advice advice,
+      BreachGuard guard,
       LongConsumer holdBack,
       Runnable damage) {
     this.advice = advice;
+    this.guard = guard;
     this.damage = damage;
     this.holdBack = holdBack;
     clock = group.robotClock();
@@ -101,7 +111,8 @@ final class Timekeeper {
   }
 
   /** Takes a line whose times are on the robot's steady clock. */
-  Receipt take(Line line) {
+  Receipt take(Line given) {
+    Line line = given.unconditional();
     if (clock.isOfGateway()) {
       return takeRelayed(line);
     }
@@ -157,6 +168,16 @@ final class Timekeeper {
     }
     timed = firstLines.withKernelsWord(timed);
     boolean losesTime = !isSure() && !line.isHangUp() && firstLines.losesTime(timed);
+    if (line.isSignOfLife() && (line.recordsFirst() || recordsFirst(line.source()))) {
+      recordsFirst.put(line.source(), line.recordsFirst());
+    } else if (given.claims().has(SourceClaims.Flag.UNLESS_BREACH)
+        && line.kind() == Line.Kind.EVENT
+        && recordsFirst(line.source())) {
+      Receipt refusal = refuseIfBreach(line, timed);
+      if (refusal != null) {
+        return refusal;
+      }
+    }
     Receipt receipt = pass(timed);
     if (receipt.refusal() == null) {
       if ((losesTime || receipt.undated()) && isRefusedIfUndated(line)) {
@@ -165,8 +186,36 @@ final class Timekeeper {
             "the clock may have been set since its 't', so it is kept only as doubt; give it a 'clock_set'");
       }
       repeats.remember(line);
+      if (line.hasEvent() && !receipt.undated()) {
+        guard.note(timed.shifted(clock.offsetMs()).event());
+      }
     }
     return receipt;
+  }
+
+  private boolean recordsFirst(String source) {
+    SourceState known = staging.source(source);
+    return recordsFirst.getOrDefault(source, known != null && known.recordsFirst());
+  }
+
+  /**
+   * Returns null if the action may be recorded. One that was refused stays so if it comes again.
+   */
+  private @Nullable Receipt refuseIfBreach(Line line, Line timed) {
+    WouldBreak breach = guard.check(timed.shifted(clock.offsetMs()).event());
+    if (repeats.isKept(line.withoutAction())) {
+      return breach == null
+          ? Receipt.refused("it would have broken a rule when it first came")
+          : Receipt.of(breach);
+    } else if (breach == null) {
+      return null;
+    }
+    Receipt receipt = pass(timed.withoutAction());
+    if (receipt.refusal() != null) {
+      return receipt;
+    }
+    repeats.remember(line.withoutAction());
+    return Receipt.of(breach);
   }
 
   /** {@link RelayedInput} has judged the line's time, and has dropped it if it was a repeat. */
@@ -249,6 +298,10 @@ final class Timekeeper {
     long driftFromMs = reading == RobotClock.Reading.DRIFTED ? staleFromMs : Long.MAX_VALUE;
     Dating.Before before = new Dating.Before(everSure, offsetMs, leaptMs, driftFromMs);
     room.date(Dating.Terms.of(clock, before, log.floorMs(), startSteadyMs, merge.countsFromMs()));
+    if (Math.abs(clock.offsetMs() - offsetMs) > clock.datedWithinMs()) {
+      // It has dated the robot's own actions by a clock that was wrong.
+      guard.restart();
+    }
     return true;
   }
 

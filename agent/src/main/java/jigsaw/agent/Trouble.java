@@ -1,5 +1,8 @@
 package jigsaw.agent;
 
+import jigsaw.core.log.EntryRanges;
+import jigsaw.wire.agent.ToAgent;
+
 /**
  * Something that an agent cannot put right by itself.
  *
@@ -28,5 +31,23 @@ public record Trouble(Kind kind, int agent, String message) {
     DAMAGED,
     /** It records doubt until the robot or the mission is changed, as the message says. */
     LASTING_DOUBT
+  }
+
+  static String ofRejection(ToAgent.Reject.Cause cause, EntryRanges items) {
+    String reason =
+        switch (cause) {
+          case CONFLICT -> "the cluster holds another account of them";
+          case BAD_SIGNATURE -> "the roster has another key for this agent";
+          case OUTSIDE_MISSION -> "they are outside the cluster's mission";
+          case FUTURE_DATED -> "they are dated in the future";
+        };
+    return "events %s and markers %s were rejected: %s"
+        .formatted(items.events(), items.windows(), reason);
+  }
+
+  static String ofDropping(long firstSeq) {
+    return ("it has no room to keep events until they are mirrored, and drops the oldest, from number %d on."
+            + " They would be lost with the region's machines")
+        .formatted(firstSeq);
   }
 }

@@ -46,6 +46,7 @@ public final class FakeSquad {
   final Set<Integer> uninformed = new HashSet<>();
   final Set<Integer> hanging = new HashSet<>();
   final Set<Integer> refusing = new HashSet<>();
+  final Map<Integer, FromAgent.Follow> followed = new HashMap<>();
   final Set<Integer> polled = new HashSet<>();
   final List<Link> links = new ArrayList<>();
   long creditBytes = 64 << 10;
@@ -135,6 +136,10 @@ public final class FakeSquad {
 
   void tellMirrored(long throughSeq) {
     links.forEach(link -> link.send(new ToAgent.Mirrored(throughSeq).encode()));
+  }
+
+  public void tell(ToAgent.News news) {
+    links.forEach(link -> link.send(news.encode()));
   }
 
   void tellOfPartner() {
@@ -233,6 +238,10 @@ public final class FakeSquad {
           link.send(new ToAgent.Holdings(held, marked).encode());
         }
         case FromAgent.Ask ask -> answer(ask);
+        case FromAgent.Follow request -> {
+          assertThat(Math.min(newestVersion, grantedVersion)).isGreaterThanOrEqualTo(7);
+          followed.put(node, request);
+        }
         case FromAgent.Polling(boolean allowed) -> {
           polled.remove(node);
           if (allowed) {

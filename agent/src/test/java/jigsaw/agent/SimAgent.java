@@ -1,5 +1,7 @@
 package jigsaw.agent;
 
+import jigsaw.wire.agent.ToAgent;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +21,12 @@ public final class SimAgent {
   /** The mission's only agent is named "robot". */
   public SimAgent(long seed, AgentSettings settings, Mission mission) {
     rig = new Rig(seed, settings, mission, true);
+  }
+
+  /** The cluster tells the agent what counts at a place. */
+  public void hear(ToAgent.News news) {
+    rig.squad.tell(news);
+    rig.world.runFor(100);
   }
 
   public World world() {

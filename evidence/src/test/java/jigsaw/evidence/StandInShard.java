@@ -156,7 +156,7 @@ final class StandInShard {
           decider.acceptUrgent(Report.read(rulebook, new ByteReader(urgent.report())));
         }
       }
-      case ToShard.Relayed _, ToShard.Returned _, ToShard.Echo _ -> {}
+      case ToShard.Relayed _, ToShard.Returned _, ToShard.Echo _, ToShard.FollowNews _ -> {}
       case ToShard.Claim claim -> {
         StreamPosition claimed = claim.committed().position();
         if (!includes(claimed)) {

@@ -38,6 +38,7 @@ final class TestLink implements Link.Handler {
   long hotRules;
   ToAgent.Hint hint = ToAgent.Hint.NONE;
   long easedRules;
+  final List<ToAgent.News> news = new ArrayList<>();
   final List<ToAgent.Sighted> sightings = new ArrayList<>();
   boolean closed;
 
@@ -128,6 +129,7 @@ final class TestLink implements Link.Handler {
       }
       case ToAgent.Ease ease -> easedRules = ease.rules();
       case ToAgent.Sighted seen -> sightings.add(seen);
+      case ToAgent.News told -> news.add(told);
       case ToAgent.Holdings told -> holdings = told;
       case ToAgent.Pace told -> paces.add(told);
       case ToAgent.Nudge nudge -> nudges.add(nudge.node());

@@ -59,6 +59,7 @@ final class LineGrammar {
       fields.remove(field);
     }
     String type = fields.path("type").asString("");
+    boolean unlessBreach = takeFlag(fields, "unless_breach", false) && believed;
     if (!believed
         && (type.equals("recovered")
             || (type.equals("alive") && takeFlag(fields, "records_first", false)))) {
@@ -75,6 +76,7 @@ final class LineGrammar {
     if (number != null) {
       line = line.numbered(source, count(number, "'" + field + "_seq' must be a whole number"));
     }
+    line = unlessBreach ? line.unlessBreach() : line;
     line = corrected ? line.afterClockSet(setByMs) : line;
     // An off that nothing has followed holds now, whenever it was written.
     boolean holds = line.event().type() == EventType.OFF && timed.newest();

@@ -24,6 +24,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import jigsaw.agent.Line;
 import jigsaw.agent.Receipt;
+import jigsaw.agent.news.WouldBreak;
 import jigsaw.core.log.Event;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Roster;
@@ -238,6 +239,12 @@ public final class LineInput {
   }
 
   private static ObjectNode tell(ObjectNode reply, Receipt receipt, @Nullable Throwable stop) {
+    WouldBreak breach = stop == null ? receipt.wouldBreak() : null;
+    if (breach != null) {
+      reply.put("recorded", false);
+      reply.putObject("would_break").put("rule", breach.rule()).put("place", breach.place());
+      return reply;
+    }
     if (stop != null || receipt.refusal() != null) {
       reply
           .put("recorded", false)

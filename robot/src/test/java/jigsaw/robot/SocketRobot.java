@@ -1,5 +1,7 @@
 package jigsaw.robot;
 
+import jigsaw.core.spec.Mission;
+
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,17 +15,27 @@ import jigsaw.core.log.RecoveredSpan;
 
 /** A simulated agent with two programs on its socket: one gives fixes, and one is a camera. */
 final class SocketRobot {
-  final SimAgent agent =
-      new SimAgent(1, AgentSettings.DEFAULT, RobotTruth.mission(List.of(RobotTruth.IMAGERY)));
+  final SimAgent agent;
 
   /** The number of the camera's last event. */
   long pictures;
 
-  private final String gpsId = newId();
-  private LineInput gps = connect();
-  private LineInput camera = connect();
+  private final String gpsId;
+  private LineInput gps;
+  private LineInput camera;
   private boolean gpsHasGreeted;
   private long fixes;
+
+  SocketRobot() {
+    this(RobotTruth.mission(List.of(RobotTruth.IMAGERY)));
+  }
+
+  SocketRobot(Mission mission) {
+    agent = new SimAgent(1, AgentSettings.DEFAULT, mission);
+    gpsId = newId();
+    gps = connect();
+    camera = connect();
+  }
 
   /** A greeting's field for numbers that begin now. */
   String newId() {
@@ -49,6 +61,11 @@ final class SocketRobot {
 
   CompletableFuture<String> cameraSays(String fields) {
     return say(camera, "camera", pictures, fields, LineInput.Place.CONNECTION);
+  }
+
+  /** Its last event's line, with that time, as a client would send it again. */
+  CompletableFuture<String> cameraRepeats(long timeMs, String fields) {
+    return say(camera, "camera", pictures, timeMs, fields, LineInput.Place.CONNECTION);
   }
 
   CompletableFuture<String> cameraRecords(String fields) {

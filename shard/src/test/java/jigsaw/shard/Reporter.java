@@ -166,7 +166,7 @@ final class Reporter implements FoldSink {
       }
       case FromShard.Hot hot ->
           everHot = everHot.union(HotPlaces.read(new ByteReader(hot.places())));
-      case FromShard.Leader _, FromShard.Forgotten _, FromShard.Echo _ -> {}
+      case FromShard.Leader _, FromShard.Forgotten _, FromShard.Echo _, FromShard.News _ -> {}
     }
   }
 

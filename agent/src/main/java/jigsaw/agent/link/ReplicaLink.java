@@ -59,6 +59,7 @@ final class ReplicaLink implements Link.Handler {
   private boolean polled;
   private long helloMs;
   private long lastRoundTripMs;
+  private FromAgent.Follow followed = FromAgent.Follow.NOTHING;
   private ToAgent.Hint hint = ToAgent.Hint.NONE;
   private long easedRules;
   private long timedUrgentSeq = NO_EVENT;
@@ -173,6 +174,14 @@ final class ReplicaLink implements Link.Handler {
     }
   }
 
+  /** Asks for that news in place of any other, if the node can give any. */
+  void follow(FromAgent.Follow request) {
+    if (!followed.equals(request) && version >= FromAgent.VERSION) {
+      followed = request;
+      ask(request);
+    }
+  }
+
   void ask(FromAgent ask) {
     Objects.requireNonNull(link).send(ask.encode());
   }
@@ -264,6 +273,7 @@ final class ReplicaLink implements Link.Handler {
           ToAgent.Holdings _,
           ToAgent.Nudge _,
           ToAgent.Sighted _,
+          ToAgent.News _,
           ToAgent.Refused _ -> {}
     }
     owner.heard(this, message);

@@ -46,6 +46,8 @@ public final class Uplink {
 
     void sighted(ToAgent.Sighted sighting);
 
+    void heard(ToAgent.News news);
+
     /** The cluster's time at some moment of a round trip that has just ended. */
     void timed(long clusterMs, long roundTripMs);
 
@@ -96,6 +98,7 @@ public final class Uplink {
   private final LongSupplier presentMs;
   private final long recentMs;
   private ToAgent.Hint hint = ToAgent.Hint.NONE;
+  private FromAgent.Follow followed = FromAgent.Follow.NOTHING;
   private final long windowMs;
   private long easedRules;
   private @Nullable ReplicaLink easedBy;
@@ -335,6 +338,7 @@ public final class Uplink {
     }
     followHints();
     followEase();
+    followNews();
     long nextMs = Math.min(links.tend(nowMs), nowMs < sendFromMs ? sendFromMs : Long.MAX_VALUE);
     if (active != null && hasBacklog() && active.gate.holding()) {
       nextMs = Math.min(nextMs, nowMs + GATE_POLL_MS);
@@ -363,6 +367,20 @@ public final class Uplink {
       router.onHint(hinted, hint, Alarm.nowMs(loop));
       hint = hinted;
       listener.hinted(hinted);
+    }
+  }
+
+  /** Asks for that news from now on, on whichever link is active. */
+  public void follow(FromAgent.Follow request) {
+    if (!request.equals(followed)) {
+      followed = request;
+      followNews();
+    }
+  }
+
+  private void followNews() {
+    for (ReplicaLink link : links.open()) {
+      link.follow(link.equals(links.active()) ? followed : FromAgent.Follow.NOTHING);
     }
   }
 
@@ -454,6 +472,10 @@ public final class Uplink {
           listener.relinked();
         }
         case ToAgent.Upgrade upgrade -> listener.granted(upgrade.version());
+        case ToAgent.News news -> {
+          listener.heard(news);
+          return;
+        }
         case ToAgent.Sighted sighting -> {
           listener.sighted(sighting);
           return;

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import jigsaw.core.geo.Box;
@@ -17,6 +18,7 @@ import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.HotPlaces;
+import jigsaw.core.report.PlaceNews;
 import jigsaw.core.rule.Outlook;
 import jigsaw.core.rule.PlaceState;
 import jigsaw.core.rule.Rulebook;
@@ -63,6 +65,8 @@ public final class Hints {
   private final BitSet maybeFull = new BitSet();
   private final BitSet maybeAnticipated = new BitSet();
 
+  private final BitSet mayHaveNews = new BitSet();
+
   /** The places that have an outlook. No others are ever hot. */
   private final BitSet watched = new BitSet();
 
@@ -92,6 +96,24 @@ public final class Hints {
     maybeHot.or(changedPlaces);
     maybeFull.or(changedPlaces);
     maybeAnticipated.or(changedPlaces);
+    mayHaveNews.or(changedPlaces);
+  }
+
+  /** Names each place that has changed since the last call, or else all, by its hot key. */
+  public void takeChangedPlaces(boolean all, LongConsumer place) {
+    mayHaveNews.set(0, all ? placeDeciders.all().size() : 0);
+    mayHaveNews.stream().forEach(number -> place.accept(placeDeciders.get(number).hotKey()));
+    mayHaveNews.clear();
+  }
+
+  /** What counts now at an owned place. */
+  public PlaceNews newsOf(int rule, int place) {
+    return placeDeciders.of(rule, place).findings().state().news(decidedMs);
+  }
+
+  /** The time up to which the shard has decided. */
+  public long decidedMs() {
+    return decidedMs;
   }
 
   public void anyMayBeHot() {

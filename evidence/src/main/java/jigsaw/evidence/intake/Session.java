@@ -56,6 +56,10 @@ public final class Session {
   long ackHeldUntilMs = NOT_HELD;
   boolean ackOwed;
   boolean inquiring;
+
+  /** Null until the agent asks for news. */
+  private @Nullable NewsFollower news;
+
   private final StripeContext stripe;
   private final HealthNotices notices;
   private final Reports reports;
@@ -312,10 +316,20 @@ public final class Session {
     tellUpgrade();
     tellMirrored();
     tellEase();
+    if (news != null) {
+      news.tell();
+    }
     sightingsLeft = Math.min(sightingsLeft + 1, SIGHTINGS_BURST);
     sightingsTold =
         agent.squad.sightings.tell(
             sightingsTold, Math.min(sightingsLeft, SIGHTINGS_PER_ACK), sendSighting);
+  }
+
+  void follow(FromAgent.Follow request, AckSender acknowledgements) {
+    if (news == null) {
+      news = new NewsFollower(stripe, reports.news, this, acknowledgements);
+    }
+    news.follow(request);
   }
 
   private void sendSighting(byte[] frame) {
@@ -415,6 +429,9 @@ public final class Session {
     if (open) {
       open = false;
       notices.meter.addReplay(-pendingBytes(Lane.REPLAY));
+      if (news != null) {
+        news.follow(FromAgent.Follow.NOTHING);
+      }
       link.close();
     }
   }

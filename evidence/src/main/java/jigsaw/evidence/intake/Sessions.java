@@ -353,6 +353,8 @@ public final class Sessions {
         case FromAgent.Ask ask ->
             missionUpdates.answer(session, ask, placement.version(), stamp.history() > 0);
         case FromAgent.Inquiry _ -> inquire(session);
+        case FromAgent.Follow request when session.mayListActions() ->
+            session.follow(request, acknowledgements);
         default -> breach(session, "a frame with tag " + frame[0] + " is out of turn");
       }
     } catch (MalformedException e) {

@@ -57,6 +57,7 @@ public final class Reports implements FoldSink {
   final StandingRequests standing = new StandingRequests();
   private Placement placement;
   public final HintedPlaces hintedPlaces;
+  public final NewsCopy news;
 
   /**
    * The open reports that have been taken on, by identity. All snapshots that a peer took together
@@ -85,6 +86,7 @@ public final class Reports implements FoldSink {
     this.placement = placement;
     this.windows = new WindowRanks(stripe);
     this.hintedPlaces = new HintedPlaces(stripe::rulebook);
+    this.news = new NewsCopy(stripe);
     this.sendUrgent =
         new Coalesced(
             stripe.loop(),

@@ -106,8 +106,13 @@ public final class ShardInbox implements Peers.Receiver {
           onEventRequest(node, ask.shard(), EventRequest.read(new ByteReader(ask.eventRequest())));
         }
       }
+      case FromShard.News news -> reports.news.take(news);
       case FromShard.Hot hot -> {
         stream.onHot();
+        ToShard request = reports.news.onLeaderHeard(hot.shard(), node);
+        if (request != null) {
+          stream.route.sendUrgent(node, request.toBytes());
+        }
         if (hot.missionVersion() <= version) {
           Demands demands = Demands.read(new ByteReader(hot.places()));
           HotPlaces full = HotPlaces.read(new ByteReader(hot.full()));

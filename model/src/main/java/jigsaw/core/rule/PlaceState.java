@@ -9,6 +9,7 @@ import jigsaw.core.report.Coverage;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.LaterOrders;
+import jigsaw.core.report.PlaceNews;
 import jigsaw.core.verdict.EventRange;
 import org.jspecify.annotations.Nullable;
 
@@ -127,6 +128,11 @@ public interface PlaceState {
 
   /** How much of its limit the place has used by then, as far as the state still shows. */
   Usage usage(long nowMs);
+
+  /** What counts now, for the rule's {@link Precheck}. */
+  default PlaceNews news(long nowMs) {
+    return new PlaceNews();
+  }
 
   /** For a person: the kinds or the step that a place which is close to its limit still lacks. */
   default List<String> lacks(long nowMs) {

@@ -33,6 +33,11 @@ public final class Reach {
     this.areas = mission.areas().stream().map(area -> new Shape(area.shape())).toList();
   }
 
+  /** The shapes of the mission's areas. */
+  public List<Shape> areas() {
+    return areas;
+  }
+
   /** Whether the fix lies outside that area by more than the position error. */
   public boolean isOutside(int area, int latE7, int lonE7) {
     return area != AgentSpec.NO_AREA

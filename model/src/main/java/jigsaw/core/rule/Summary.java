@@ -24,6 +24,11 @@ public interface Summary {
     return BatchLeeway.NONE;
   }
 
+  /** Null if no single action can break the rule. */
+  default @Nullable Precheck precheck() {
+    return null;
+  }
+
   /** At the squad, what events amount to. */
   Reducer newReducer(int squad, FoldSink sink);
 

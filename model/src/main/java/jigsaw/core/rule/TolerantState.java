@@ -15,6 +15,7 @@ import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.LaterOrders;
 import jigsaw.core.report.Near;
+import jigsaw.core.report.PlaceNews;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.Span;
 import jigsaw.core.verdict.Missing;
@@ -178,6 +179,11 @@ public abstract class TolerantState<S extends PlaceState> implements PlaceState,
   @Override
   public List<String> lacks(long nowMs) {
     return logged.lacks(nowMs);
+  }
+
+  @Override
+  public PlaceNews news(long nowMs) {
+    return logged.news(nowMs);
   }
 
   @Override

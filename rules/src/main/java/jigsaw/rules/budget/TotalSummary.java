@@ -120,6 +120,11 @@ record TotalSummary(Rule rule, WarnShare warn) implements Summary {
   }
 
   @Override
+  public TotalPrecheck precheck() {
+    return new TotalPrecheck(rule);
+  }
+
+  @Override
   public Reducer newReducer(int squad, FoldSink sink) {
     return new EmissionReducer(rule, squad, sink);
   }

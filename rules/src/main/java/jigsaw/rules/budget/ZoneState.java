@@ -12,6 +12,7 @@ import jigsaw.core.report.Demands;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.LaterOrders;
+import jigsaw.core.report.PlaceNews;
 import jigsaw.core.rule.Amounts;
 import jigsaw.core.rule.NearMisses;
 import jigsaw.core.rule.Outlook;
@@ -449,6 +450,11 @@ final class ZoneState implements PlaceState, Outlook {
   @Override
   public Usage usage(long nowMs) {
     return ((TotalSummary) rule.summary()).warn().usage(usedBy(nowMs / 1000), budget);
+  }
+
+  @Override
+  public PlaceNews news(long nowMs) {
+    return new TotalPrecheck(rule).newsOf(this::sum, nowMs);
   }
 
   @Override

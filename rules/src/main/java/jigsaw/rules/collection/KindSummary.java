@@ -14,6 +14,7 @@ import jigsaw.core.report.FoldSink;
 import jigsaw.core.report.Near;
 import jigsaw.core.rule.BatchLeeway;
 import jigsaw.core.rule.PlaceState;
+import jigsaw.core.rule.Precheck;
 import jigsaw.core.rule.Reducer;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Summary;
@@ -118,6 +119,11 @@ record KindSummary(Rule rule, List<String> kinds) implements Summary {
     return seenMs == NEVER_SEEN
         || seenMs > collect.timeMs()
         || lastAffectedMs(seenMs) < collect.timeMs() + LAPSE_MARGIN_MS;
+  }
+
+  @Override
+  public Precheck precheck() {
+    return new KindPrecheck(this);
   }
 
   @Override

@@ -9,6 +9,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.LaterOrders;
+import jigsaw.core.report.PlaceNews;
 import jigsaw.core.rule.Bound;
 import jigsaw.core.rule.PlaceState;
 import jigsaw.core.rule.Rule;
@@ -156,6 +157,18 @@ final class SiteState implements PlaceState {
   public Usage usage(long nowMs) {
     long seen = kinds.stream().filter(held -> firstInstantWith(held, nowMs) == nowMs).count();
     return new Usage(seen, bound.breaksAt(), seen > 0 && seen == bound.most());
+  }
+
+  @Override
+  public PlaceNews news(long nowMs) {
+    PlaceNews news = new PlaceNews();
+    for (int kind = 0; kind < kinds.size(); kind++) {
+      Sighting seen = latest(kind, Mission.NO_END);
+      if (seen != null && summary.lastAffectedMs(seen.timeMs()) >= nowMs) {
+        news.raise(kind, seen.timeMs());
+      }
+    }
+    return news;
   }
 
   @Override

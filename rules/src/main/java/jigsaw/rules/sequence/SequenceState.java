@@ -7,6 +7,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.report.Columns;
 import jigsaw.core.report.Fact;
 import jigsaw.core.report.LaterOrders;
+import jigsaw.core.report.PlaceNews;
 import jigsaw.core.rule.PlaceState;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.SortedLongMap;
@@ -176,6 +177,11 @@ final class SequenceState implements PlaceState {
       taken--;
     }
     return new Usage(taken, steps.size(), taken == steps.size() - 1);
+  }
+
+  @Override
+  public PlaceNews news(long nowMs) {
+    return summary.precheck().tell(this::before, nowMs, new PlaceNews());
   }
 
   @Override

@@ -85,6 +85,11 @@ record StepSummary(Rule rule, StepFilter steps) implements Summary {
   }
 
   @Override
+  public StepPrecheck precheck() {
+    return new StepPrecheck(this);
+  }
+
+  @Override
   public Reducer newReducer(int squad, FoldSink sink) {
     return new StepReducer(rule, steps, sink);
   }

@@ -26,6 +26,8 @@ final class LeaderNotices {
   /** Between nodes this far apart a hint is slow on every link, so a full cell counts as hot. */
   private static final long DISTANT_NANOS = 20_000_000;
 
+  final NewsPublisher news;
+
   private final FromShard.Leader leader;
 
   private final LeaderState state;
@@ -59,6 +61,7 @@ final class LeaderNotices {
     this.state = state;
     this.stripes = stripes;
     this.refreshAtNanos = nowNanos;
+    news = new NewsPublisher(leader, state, stripes);
   }
 
   /** From now on, hints also pass between regions. */
@@ -68,6 +71,7 @@ final class LeaderNotices {
 
   /** Sends what is due again. A commit's time says how far apart the nodes are. */
   void update(long nowNanos, long quickestCommitNanos) {
+    news.update(nowNanos, nearStripes);
     boolean refresh = nowNanos - refreshAtNanos >= 0;
     if (!refresh && nowNanos - regularHintNanos < HINT_REFRESH_NANOS) {
       return;

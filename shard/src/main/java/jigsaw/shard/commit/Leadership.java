@@ -224,6 +224,8 @@ public final class Leadership {
         admission.offer(sent, timeMs());
         considerSoon();
       }
+      case ToShard.FollowNews asked ->
+          notices.news.subscribe(new Source(node, asked.stripe()), asked.subscription());
       case ToShard.Claim claim -> check(new Source(node, claim.stripe()), claim.committed());
       case ToShard.Relayed _, ToShard.Returned _, ToShard.Echo _ ->
           throw new MalformedException("such a message cannot be relayed");

@@ -16,6 +16,7 @@ import jigsaw.decide.region.state.Import;
 import jigsaw.host.Loop;
 import jigsaw.shard.ledger.DamagedLedgerException;
 import jigsaw.shard.region.Crossing;
+import jigsaw.shard.region.SharedNews;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,6 +74,11 @@ record LedShard(
   @Override
   public void askSquads(EventRequest request) {
     eventRequester.askStripes(request);
+  }
+
+  @Override
+  public SharedNews news() {
+    return notices.news;
   }
 
   @Override

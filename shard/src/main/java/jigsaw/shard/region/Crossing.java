@@ -65,6 +65,8 @@ public final class Crossing {
     /** The owner of a foreign place, which is a {@link HotPlaces#key}, has begun to call it hot. */
     void heat(long place);
 
+    SharedNews news();
+
     /** Runs the task off the loop. {@code then} gets null if the archive must first be repaired. */
     void read(
         Function<LongFunction<byte[]>, ExportItems> task, Consumer<@Nullable ExportItems> then);

@@ -319,6 +319,7 @@ final class ExportLane {
     if (!shard.lostTimes().isEmpty()) {
       export.setLostTimes(PayloadPacker.bytesOf(shard.lostTimes()::write));
     }
-    owner.send(BorderLetter.newBuilder().setExport(export.setEdition(edition)), backlog);
+    export.setEdition(edition).setNewsEdition(shard.news().edition());
+    owner.send(BorderLetter.newBuilder().setExport(export), backlog);
   }
 }

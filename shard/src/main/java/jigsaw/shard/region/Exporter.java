@@ -13,11 +13,14 @@ import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
 import jigsaw.core.report.HotPlaces;
+import jigsaw.core.report.NewsUpdate;
+import jigsaw.core.report.PlaceNews;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.decide.coverage.Ownership;
 import jigsaw.decide.region.Exports;
 import jigsaw.schema.border.BorderLetter;
+import jigsaw.schema.border.BorderNews;
 import jigsaw.schema.border.BorderReceipt;
 import jigsaw.schema.border.VisitedPlace;
 
@@ -84,6 +87,12 @@ final class Exporter {
       reader.hot = hot;
       reader.crowded = proxiesNamed(receipt.getCrowdedList(), name);
       receipt.getVisitedList().forEach(visited -> fetch(name, visited));
+    }
+    for (BorderNews news : receipt.getNewsList()) {
+      PlaceNews items = PlaceNews.read(PayloadUnpacker.readerOf(news.getItems()));
+      proxiesNamed(List.of(news.getPlace()), name).keys().stream()
+          .sorted()
+          .forEach(place -> shard.news().learn(new NewsUpdate(place, news.getUrgent(), items)));
     }
     Mission mission = shard.rules().mission();
     Ownership theirs = (rule, place) -> mission.homeOfPlace(rule, place).equals(name);

@@ -55,6 +55,7 @@ final class ImportLane {
   private final Crossing.Shard shard;
   private final BorderMail mail;
   private final List<EventRequest> questions = new ArrayList<>();
+  private final NewsLane placeNews;
   private final RangeSet knownLost = new RangeSet();
   private int waitingItems;
 
@@ -78,6 +79,7 @@ final class ImportLane {
     this.self = self;
     this.shard = shard;
     this.mail = mail;
+    placeNews = new NewsLane(self, shard);
   }
 
   void hear(int node, BorderLetter message) {
@@ -85,6 +87,7 @@ final class ImportLane {
     boolean wasSilent = !home.answers();
     if (home.hear(node, message)) {
       homeHasEdition = export.getEdition();
+      placeNews.hear(export.getNewsEdition(), wasSilent);
       asked = true;
       warnOfLag();
       pressing |= wasSilent || message.getEcho().getSpell() != self.number();
@@ -209,7 +212,8 @@ final class ImportLane {
     List<OutOfBoundsPiece> outOfBoundsPieces = committed.awaitedOutOfBoundsPiecesFrom(home.region);
     List<Long> visited = outOfBoundsPieces.stream().map(OutOfBoundsPiece::place).toList();
     boolean news =
-        pressing
+        placeNews.isDue(shared)
+            || pressing
             || !toldVisited.containsAll(visited)
             || !questions.isEmpty()
             || !held.equals(told)
@@ -234,6 +238,7 @@ final class ImportLane {
             .addAllHot(hotNames)
             .addAllCrowded(crowdedNames);
     outOfBoundsPieces.forEach(outOfBoundsPiece -> receipt.addVisited(askFor(outOfBoundsPiece)));
+    placeNews.addTo(receipt);
     if (homeHasEdition != edition()) {
       receipt.getGuestsBuilder().addAllNames(guestSquads);
     }

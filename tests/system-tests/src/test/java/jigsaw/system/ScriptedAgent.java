@@ -209,6 +209,7 @@ final class ScriptedAgent {
               ToAgent.Upgrade _,
               ToAgent.Ease _,
               ToAgent.Sighted _,
+              ToAgent.News _,
               ToAgent.Expired _,
               ToAgent.Moved _,
               ToAgent.Nodes _,

@@ -32,6 +32,7 @@ public sealed interface FromAgent {
   int URGENT_MARKERS = 0x0C;
   int INQUIRY = 0x0D;
   int SEEK = 0x0F;
+  int FOLLOW = 0x34;
 
   /** The lowest bit of this tag says replay lane, and the next says urgent. */
   int EVENTS = 0x04;
@@ -122,6 +123,7 @@ public sealed interface FromAgent {
           case INQUIRY -> new Inquiry();
           case SEEK -> new Seek(in.text(), in.text());
           case POLLING -> new Polling(in.bool());
+          case FOLLOW -> new Follow(in.index(), in.int32(), in.int32(), in.index(), in.index());
           case MARKERS, MARKERS + 1, URGENT_MARKERS ->
               new Markers(lane, tag == URGENT_MARKERS, in.list(from -> Marker.read(agent, from)));
           default -> throw new MalformedException("an agent's frame has the unknown tag " + tag);
@@ -237,6 +239,26 @@ public sealed interface FromAgent {
     @Override
     public byte[] encode() {
       return new ByteWriter(2).u8(POLLING).bool(allowed).toBytes();
+    }
+  }
+
+  /**
+   * Asks for the {@link ToAgent.News} of the places around a point, in place of what it has asked
+   * for before. It needs version 7, and no credit. The node adds the agent's sensor range to both
+   * distances.
+   *
+   * @param edition another than before says that the agent has dropped what it was told. It is 0 to
+   *     ask for nothing
+   * @param nearM urgent news of the places within so many metres comes at once
+   * @param farM that of the further places within so many comes with acknowledgements
+   */
+  record Follow(int edition, int latE7, int lonE7, int nearM, int farM) implements FromAgent {
+    public static final Follow NOTHING = new Follow(0, 0, 0, 0, 0);
+
+    @Override
+    public byte[] encode() {
+      ByteWriter out = new ByteWriter(24).u8(FOLLOW).varint(edition);
+      return out.int32(latE7).int32(lonE7).varint(nearM).varint(farM).toBytes();
     }
   }
 

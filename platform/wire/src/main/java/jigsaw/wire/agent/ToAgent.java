@@ -12,6 +12,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.PlaceNews;
 import jigsaw.wire.HistoryStamp;
 import jigsaw.wire.Placement;
 
@@ -38,6 +39,7 @@ public sealed interface ToAgent {
   int SIGHTED = 0x31;
   int UPGRADE = 0x32;
   int DEMANDING_HINT = 0x33;
+  int NEWS = 0x35;
 
   byte[] encode();
 
@@ -61,6 +63,7 @@ public sealed interface ToAgent {
           case DEMANDING_HINT -> Hint.readWithDemands(in);
           case EASE -> new Ease(in.varint());
           case SIGHTED -> new Sighted(in.index(), in.index(), in.text(), in.index(), in.varint());
+          case NEWS -> new News(in.index(), in.index(), in.text(), in.index(), PlaceNews.read(in));
           case PONG -> new Pong(Pong.NO_TIME);
           case TIMED_PONG -> new Pong(in.varint());
           case PACE -> new Pace(in.varint(), in.bool());
@@ -308,6 +311,22 @@ public sealed interface ToAgent {
     public byte[] encode() {
       ByteWriter out = new ByteWriter(32).u8(SIGHTED).varint(changeNumber).varint(rule);
       return out.text(site).varint(kind).varint(timeMs).toBytes();
+    }
+  }
+
+  /**
+   * Adds to what the agent knows to count at a place that it {@linkplain FromAgent.Follow follows}.
+   *
+   * @param changeNumber the version of the mission for which it holds
+   * @param addedBy the change that added the place, since several may have borne its name
+   */
+  record News(int changeNumber, int rule, String place, int addedBy, PlaceNews items)
+      implements ToAgent {
+    @Override
+    public byte[] encode() {
+      ByteWriter out = new ByteWriter(48).u8(NEWS).varint(changeNumber).varint(rule);
+      items.write(out.text(place).varint(addedBy));
+      return out.toBytes();
     }
   }
 

@@ -1,9 +1,11 @@
 package jigsaw.wire.report;
 
+import java.util.List;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.report.NewsUpdate;
 
 /** What a shard's member sends to a stripe of a node, on {@link #topic}. */
 public sealed interface FromShard {
@@ -82,6 +84,15 @@ public sealed interface FromShard {
       long unhintedRules)
       implements FromShard {}
 
+  /**
+   * What has been added to the news of the shard's places since the last such message. One also
+   * answers each {@link ToShard.FollowNews}, so that a loss shows within a second.
+   *
+   * @param number counts a subscription's messages from 1
+   */
+  record News(int shard, long subscription, long number, int changeNumber, List<NewsUpdate> updates)
+      implements FromShard {}
+
   /** The answer to a {@link ToShard.Echo}. */
   record Echo(int shard, long sentMs) implements FromShard {}
 
@@ -93,6 +104,12 @@ public sealed interface FromShard {
       case Ack m -> out.u8(0).int64(m.stream).varint(m.through);
       case UnknownStream m -> out.u8(1).int64(m.stream).int64(m.held);
       case Forgotten m -> m.claimed.write(out.u8(5));
+      case News m ->
+          out.u8(8)
+              .int64(m.subscription)
+              .varint(m.number)
+              .varint(m.changeNumber)
+              .list(m.updates, NewsUpdate::write);
       case Echo m -> out.u8(6).int64(m.sentMs);
       case Leader m -> out.u8(2).varint(m.term).signed(m.node);
       case Ask m -> out.u8(3).varint(m.missionVersion).blob(m.eventRequest);
@@ -108,13 +125,14 @@ public sealed interface FromShard {
     ByteReader in = new ByteReader(message);
     in.version(FORMAT, "a message from a shard");
     int shard = in.index();
-    return switch (in.index(8)) {
+    return switch (in.index(9)) {
       case 0 -> new Ack(shard, in.int64(), in.varint());
       case 7 -> new Ack(shard, in.int64(), in.varint(), in.index(), in.index());
       case 1 -> new UnknownStream(shard, in.int64(), in.int64());
       case 2 -> new Leader(shard, in.varint(), (int) in.signed());
       case 3 -> new Ask(shard, in.index(), in.blob());
       case 5 -> new Forgotten(shard, StreamPosition.read(in));
+      case 8 -> new News(shard, in.int64(), in.varint(), in.index(), in.list(NewsUpdate::read));
       case 6 -> new Echo(shard, in.int64());
       default -> new Hot(shard, in.index(), in.blob(), in.blob(), RangeSet.read(in), in.signed());
     };

@@ -133,6 +133,12 @@ public sealed interface ToShard {
   /** Any member answers it at once and directly, with a {@link FromShard.Echo}. */
   record Echo(int stripe, long sentMs) implements ToShard {}
 
+  /**
+   * Asks for {@link FromShard.News} for the next few seconds. A leader that has not heard this
+   * subscription's number from the stripe begins with all that it has.
+   */
+  record FollowNews(int stripe, long subscription) implements ToShard {}
+
   default byte[] toBytes() {
     ByteWriter out = new ByteWriter().u8(FORMAT).varint(stripe());
     switch (this) {
@@ -154,6 +160,7 @@ public sealed interface ToShard {
       case Relayed m -> out.u8(4).varint(m.node).blob(m.toShard);
       case Returned m -> out.u8(5).varint(m.node).blob(m.fromShard);
       case Echo m -> out.u8(6).int64(m.sentMs);
+      case FollowNews m -> out.u8(9).int64(m.subscription);
       case Claim m -> m.committed.write(out.u8(2));
       case Answer m -> out.u8(1).varint(m.missionVersion).blob(m.eventResponse);
     }
@@ -182,6 +189,7 @@ public sealed interface ToShard {
       case 4 -> new Relayed(stripe, in.index(), in.blob());
       case 5 -> new Returned(stripe, in.index(), in.blob());
       case 6 -> new Echo(stripe, in.int64());
+      case 9 -> new FollowNews(stripe, in.int64());
       case 2 -> new Claim(stripe, Prerequisite.read(in));
       default -> throw new MalformedException("a message to a shard is of no known kind");
     };

@@ -1,5 +1,7 @@
 package jigsaw.wire.agent;
 
+import jigsaw.core.report.PlaceNews;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -70,6 +72,8 @@ class ProtocolExamplesTest {
           new FromAgent.Inquiry(),
           "polling",
           new FromAgent.Polling(true),
+          "follow",
+          new FromAgent.Follow(1, 0, 0, 300, 1500),
           "ping",
           new FromAgent.Ping(T),
           "events",
@@ -104,6 +108,7 @@ class ProtocolExamplesTest {
           Map.entry("holdings", new ToAgent.Holdings(RangeSet.of(1, 3), RangeSet.of(0, WINDOW))),
           Map.entry("expired", new ToAgent.Expired(RangeSet.of(1, 3), new RangeSet(), WINDOW)),
           Map.entry("stamp", new ToAgent.Stamp(new HistoryStamp(0, 7, 0, 0))),
+          Map.entry("news", new ToAgent.News(0, 0, "site-412", 0, new PlaceNews().raise(1, T))),
           Map.entry("pace", new ToAgent.Pace(250, false)),
           Map.entry("nudge", new ToAgent.Nudge(2)),
           Map.entry("pong", new ToAgent.Pong(T)));

@@ -16,6 +16,8 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
+import jigsaw.core.report.NewsBoard;
+import jigsaw.core.report.NewsUpdate;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Verdict;
@@ -25,6 +27,7 @@ import jigsaw.decide.archive.ArchiveRead;
 import jigsaw.decide.region.ExportItems;
 import jigsaw.decide.region.state.Import;
 import jigsaw.shard.region.Crossing;
+import jigsaw.shard.region.SharedNews;
 import jigsaw.wire.Placement;
 import org.jspecify.annotations.Nullable;
 
@@ -205,6 +208,25 @@ final class StagedShard implements Crossing.Shard {
       take(response);
       crossing.answered(response);
     }
+  }
+
+  /** No agent follows the news here. */
+  @Override
+  public SharedNews news() {
+    return new SharedNews() {
+      @Override
+      public NewsBoard board() {
+        return new NewsBoard();
+      }
+
+      @Override
+      public void learn(NewsUpdate update) {}
+
+      @Override
+      public long edition() {
+        return 0;
+      }
+    };
   }
 
   @Override

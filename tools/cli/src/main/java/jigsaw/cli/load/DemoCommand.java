@@ -1,5 +1,7 @@
 package jigsaw.cli.load;
 
+import jigsaw.files.text.InputException;
+
 import java.io.Console;
 import java.io.IOException;
 import java.util.Optional;
@@ -30,6 +32,11 @@ public final class DemoCommand implements Callable<Integer> {
   @Option(names = "--regions", description = "Show two regions that are cut apart, and heal.")
   private boolean regions;
 
+  @Option(
+      names = "--unless-breach",
+      description = "The robots ask before each action, and are stopped before they break a rule.")
+  private boolean unlessBreach;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Output out = new Output();
@@ -39,10 +46,12 @@ public final class DemoCommand implements Callable<Integer> {
           out.text(text);
           out.flush();
         };
-    if (regions) {
+    if (regions && unlessBreach) {
+      throw new InputException("--unless-breach", 0, "it cannot be shown together with --regions");
+    } else if (regions) {
       RegionsDemo.run(seed, basePort, stay, show, System.err::println);
     } else {
-      Demo.run(seed, basePort, stay, show, System.err::println);
+      Demo.run(seed, basePort, stay, unlessBreach, show, System.err::println);
     }
     return 0;
   }

@@ -50,6 +50,11 @@ public final class SwarmCommand implements Callable<Integer> {
           "Gets a JSON line for each acknowledgement, as it comes: its agent, first, last and at (epoch ms). Expired events get none.")
   private @Nullable Path acks;
 
+  @Option(
+      names = "--unless-breach",
+      description = "Agents leave out each action that they know would break a rule.")
+  private boolean unlessBreach;
+
   @Override
   public Integer call() {
     if (processes != null && (processes < 1 || processes > SwarmOptions.MAX_PROCESSES)) {
@@ -59,7 +64,7 @@ public final class SwarmCommand implements Callable<Integer> {
     }
     PrintWriter err = spec.commandLine().getErr();
     ClusterFolder folder = cluster.folder();
-    SwarmOptions options = new SwarmOptions(processes == null ? 0 : processes, acks, err::println);
+    SwarmOptions options = new SwarmOptions(processes == null ? 0 : processes, acks, err::println, false, unlessBreach);
     PlayReport report;
     try (TraceReader lines = TraceReader.open(trace, folder.mission(), err::println)) {
       report = Swarm.play(folder, lines, options);

@@ -35,9 +35,10 @@ public final class Demo {
    *
    * @param basePort 0 picks free ports
    * @param stay whether the cluster and its console stay up after the end, until Ctrl-C
+   * @param unlessBreach whether the robots ask their agents before each action
    */
   public static void run(
-      long seed, int basePort, boolean stay, Consumer<String> out, Consumer<String> progress)
+      long seed, int basePort, boolean stay, boolean unlessBreach, Consumer<String> out, Consumer<String> progress)
       throws IOException, InterruptedException {
     Workload workload =
         Preset.DEMO
@@ -52,9 +53,10 @@ public final class Demo {
           "%d agents work for %d s; some are jammed, and some split forbidden tasks between them."
               .formatted(workload.agents(), DURATION_MS / 1000));
       String console = invite(cluster.folder(), progress);
-      FutureTask<PlayReport> play = play(cluster.folder(), workload);
       ClusterClient client = new ClusterClient(cluster.folder());
-      narrate(client, new Narrator(mission, client, out), play);
+      Narrator narrator = new Narrator(mission, client, out);
+      SwarmOptions options = new SwarmOptions(1, null, narrator::hearSwarm, false, unlessBreach);
+      narrate(client, narrator, play(cluster.folder(), workload, options));
       stayIf(stay, console, progress);
     }
   }
@@ -68,9 +70,8 @@ public final class Demo {
     return console;
   }
 
-  static FutureTask<PlayReport> play(ClusterFolder folder, Workload workload) {
-    FutureTask<PlayReport> play =
-        new FutureTask<>(() -> Swarm.play(folder, workload, new SwarmOptions(1, null, _ -> {})));
+  static FutureTask<PlayReport> play(ClusterFolder folder, Workload workload, SwarmOptions options) {
+    FutureTask<PlayReport> play = new FutureTask<>(() -> Swarm.play(folder, workload, options));
     Thread.ofPlatform().daemon().name("swarm").start(play);
     return play;
   }
@@ -94,6 +95,7 @@ public final class Demo {
             next = heard.poll(QUIET_MS, TimeUnit.MILLISECONDS)) {
           narrator.hear(next);
         }
+        narrator.showStops();
         narrator.showOwnVerdicts();
       }
       play.get();

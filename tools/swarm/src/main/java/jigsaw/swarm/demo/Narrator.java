@@ -1,5 +1,9 @@
 package jigsaw.swarm.demo;
 
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import jigsaw.swarm.play.SwarmOptions;
+
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -19,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Picks from the feed what is worth a newcomer's attention. It knows only what the cluster says.
+ * Picks from the feed what is worth a newcomer's attention. It knows only what the cluster says, and which actions the robots have left out.
  */
 final class Narrator {
   private final Mission mission;
@@ -29,6 +33,7 @@ final class Narrator {
   private final Set<List<Integer>> brokenPlaces = new HashSet<>();
   private final List<Verdict> awaitingOwnVerdicts = new ArrayList<>();
   private final Map<Answer, Long> settledWindows = new TreeMap<>();
+  private final Queue<String> stops = new ConcurrentLinkedQueue<>();
   private @Nullable Verdict followedUnknown;
 
   Narrator(Mission mission, ClusterClient client, Consumer<String> out) {
@@ -63,6 +68,21 @@ final class Narrator {
           "An agent that could have reached this place is not heard, so there is no all-clear:",
           verdict);
       followedUnknown = verdict;
+    }
+  }
+
+  /** Takes a line of the swarm's progress, on any thread. */
+  void hearSwarm(String line) {
+    if (line.startsWith(SwarmOptions.STOPPED)) {
+      stops.add(line);
+    }
+  }
+
+  void showStops() {
+    for (String stop = stops.poll(); stop != null; stop = stops.poll()) {
+      out.accept("A robot has asked first, and its agent knows what the others have done:");
+      out.accept(stop);
+      out.accept("");
     }
   }
 

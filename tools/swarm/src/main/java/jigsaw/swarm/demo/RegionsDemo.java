@@ -1,5 +1,7 @@
 package jigsaw.swarm.demo;
 
+import jigsaw.swarm.play.SwarmOptions;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
@@ -73,7 +75,7 @@ public final class RegionsDemo {
       }
       cluster.up();
       String console = Demo.invite(folder, progress);
-      new RegionsDemo(folder, workload, out).narrate(links, Demo.play(folder, workload));
+      new RegionsDemo(folder, workload, out).narrate(links, Demo.play(folder, workload, new SwarmOptions(1, null, _ -> {})));
       Demo.stayIf(stay, console, progress);
     }
   }

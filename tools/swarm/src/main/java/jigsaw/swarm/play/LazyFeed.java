@@ -1,5 +1,10 @@
 package jigsaw.swarm.play;
 
+import java.util.function.UnaryOperator;
+import java.util.function.BiConsumer;
+import jigsaw.core.log.EventType;
+import jigsaw.agent.news.WouldBreak;
+
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
@@ -36,6 +41,7 @@ final class LazyFeed implements Loop {
   private final Alarm deadline;
   private @Nullable Agent agent;
   private BooleanSupplier hasRoom = () -> true;
+  private UnaryOperator<Event> screen = UnaryOperator.identity();
   private long firstVersion;
   private boolean catchingUp;
 
@@ -57,6 +63,20 @@ final class LazyFeed implements Loop {
     agent = fed;
     hasRoom = spoolHasRoom;
     firstVersion = fed.mission().version();
+  }
+
+  /** Puts a position in the place of each action that would break a rule, and tells of it. */
+  void refuseBreaches(BiConsumer<Event, WouldBreak> refused) {
+    screen =
+        event -> {
+          WouldBreak breach =
+              event.type() == EventType.POSITION ? null : agent().guard().check(event);
+          if (breach == null) {
+            return event;
+          }
+          refused.accept(event, breach);
+          return Event.position(event.timeMs(), event.latE7(), event.lonE7()).at(event.height());
+        };
   }
 
   Agent agent() {
@@ -126,7 +146,7 @@ final class LazyFeed implements Loop {
   }
 
   private void recordNow(Event event) {
-    if (agent().record(event) == null) {
+    if (agent().record(screen.apply(event)) == null) {
       throw new IllegalStateException(
           agent().rows().latest().name() + " has no room in its spool for the trace");
     }

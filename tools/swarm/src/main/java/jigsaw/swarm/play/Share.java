@@ -1,5 +1,11 @@
 package jigsaw.swarm.play;
 
+import jigsaw.core.log.EventType;
+import java.util.HashSet;
+import java.util.Set;
+import jigsaw.files.text.Times;
+import jigsaw.agent.news.WouldBreak;
+
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,6 +47,7 @@ final class Share {
   private static final long WATCH_MICROS = WATCH_S * 1_000_000L;
   private static final int NEVER_REACHED_S = 10;
   private static final int OUT_OF_TOUCH_S = 60;
+  private static final NewsUse NEWS = NewsUse.ofThisProcess();
 
   /** What a process's shares have in common. */
   record Stage(SwarmRun run, Host host, Enrolments enrolments, WorkerOutput output) {}
@@ -60,6 +67,7 @@ final class Share {
   private final Stage stage;
   private final int index;
   private final Tally tally = new Tally();
+  private final Set<WouldBreak> refusedAt = new HashSet<>();
   private final Cast cast;
   private int neverReachedS;
   private int outOfTouchS;
@@ -127,7 +135,11 @@ final class Share {
           groups.add(group);
           for (int i = 0; i < members.size(); i++) {
             feeds.get(i).feed(group.agents().get(i), group::accepting);
-            units.put(agents.get(i), new Unit(feeds.get(i), links.get(i)));
+            Unit unit = new Unit(feeds.get(i), links.get(i), NEWS != NewsUse.NONE);
+            units.put(agents.get(i), unit);
+            if (NEWS == NewsUse.UNLESS_BREACH) {
+              feeds.get(i).refuseBreaches((action, breach) -> tellRefusal(unit, action, breach));
+            }
           }
         });
     cast = new Cast(loop, groups, List.copyOf(units.values()), clock);
@@ -147,6 +159,27 @@ final class Share {
     long untilLiveMicros = Math.max(0, run.liveFromMs() * 1000 - SharedClock.nowMicros());
     cast.loop().schedule(untilLiveMicros, () -> connectionsBeforeLive = connections());
     return finished.thenApplyAsync(_ -> finalTally(), cast.loop());
+  }
+
+  /** Only the first at each place is told, since a full zone refuses many a second. */
+  private void tellRefusal(Unit unit, Event action, WouldBreak breach) {
+    if (refusedAt.add(breach)) {
+      String deed =
+          action.type() == EventType.COLLECT
+              ? "collect " + action.label()
+              : action.type() == EventType.EMIT ? "emit " + action.value() : action.label();
+      stage
+          .output()
+          .send(
+              WorkerOutput.Kind.REFUSAL,
+              "%s  %s did not %s, since that would break %s at %s"
+                  .formatted(
+                      Times.format(action.timeMs()),
+                      unit.agent().rows().latest().name(),
+                      deed,
+                      breach.rule(),
+                      breach.place()));
+    }
   }
 
   /** Hears the agents of one region, whose mission numbers them. */

@@ -107,9 +107,13 @@ public final class Swarm {
                   "A trace has been played into this cluster before. Events that it already has"
                       + " count once; other events under the same numbers are rejected.");
         }
-        return crew.play(
+        List<String> jvmOptions =
             WorkerCommand.jvmOptions(
-                layout, options.light(), workload != null && workload.burstMs() > 1));
+                layout, options.light(), workload != null && workload.burstMs() > 1);
+        if (options.unlessBreach()) {
+          jvmOptions.add("-D" + NewsUse.PROPERTY + "=" + NewsUse.UNLESS_BREACH);
+        }
+        return crew.play(jvmOptions);
       }
     } catch (IOException e) {
       throw InputException.of(cluster.path().toString(), e);

@@ -11,13 +11,21 @@ import org.jspecify.annotations.Nullable;
  * @param acks the file that gets a line for each acknowledgement
  * @param progress takes lines for a person, from any thread
  * @param light whether the processes are to be small, however many agents they host
+ * @param unlessBreach whether agents leave out each action that they know would break a rule
  */
 public record SwarmOptions(
-    int processes, @Nullable Path acks, Consumer<String> progress, boolean light) {
+    int processes, @Nullable Path acks, Consumer<String> progress, boolean light, boolean unlessBreach) {
+  /** Begins each line of progress that tells of an action which was left out. */
+  public static final String STOPPED = "STOPPED    ";
+
   /** For a play that nobody times or hears. */
   public static final SwarmOptions LIGHT = new SwarmOptions(1, null, _ -> {}, true);
 
   public static final int MAX_PROCESSES = 1000;
+
+  public SwarmOptions(int processes, @Nullable Path acks, Consumer<String> progress, boolean light) {
+    this(processes, acks, progress, light, false);
+  }
 
   public SwarmOptions(int processes, @Nullable Path acks, Consumer<String> progress) {
     this(processes, acks, progress, false);

@@ -18,7 +18,11 @@ final class Unit {
   private final List<Event> held = new ArrayList<>();
   private boolean paused;
 
-  Unit(LazyFeed feed, ProxyLink link) {
+  /** A trace's agent is nowhere before its first event, so it follows the news only from then. */
+  private boolean awaitsNews;
+
+  Unit(LazyFeed feed, ProxyLink link, boolean followsNews) {
+    awaitsNews = followsNews;
     this.feed = feed;
     agent = feed.agent();
     this.link = link;
@@ -35,6 +39,10 @@ final class Unit {
   void record(Event event, Urgency foreseen) {
     if (paused) {
       held.add(event);
+    } else if (awaitsNews) {
+      awaitsNews = false;
+      feed.record(event, Urgency.NOW);
+      agent.guard().start();
     } else {
       feed.record(event, foreseen);
     }

@@ -30,6 +30,8 @@ final class WorkerOutput {
     ACK,
     PROGRESS,
     WARNING,
+    /** An action that an agent has left out. */
+    REFUSAL,
     PROBLEM,
     UNREACHABLE,
     TALLY,

@@ -119,6 +119,7 @@ final class WorkerPool implements AutoCloseable {
           progress.accept(text);
         }
       }
+      case REFUSAL -> progress.accept(SwarmOptions.STOPPED + text);
       case PROBLEM -> {
         if (problems.size() < MAX_PROBLEMS && !problems.contains(text)) {
           problems.add(text);

@@ -1,0 +1,165 @@
+package jigsaw.agent.news;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import jigsaw.agent.spool.SpooledLog;
+import jigsaw.core.geo.Places;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
+import jigsaw.core.report.HotPlaces;
+import jigsaw.core.report.PlaceNews;
+import jigsaw.core.rule.Precheck;
+import jigsaw.core.rule.Rule;
+import jigsaw.core.rule.Rulebook;
+import jigsaw.wire.agent.FromAgent;
+import jigsaw.wire.agent.ToAgent;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says whether an action would break a rule, from the cluster's latest news and the agent's own
+ * actions. It holds only what has really happened, so it may miss a breach but invents none. The
+ * agent's loop owns it, and all times are the cluster's.
+ */
+public final class BreachGuard {
+  private static final long TIDY_EVERY_MS = 10_000;
+
+  /** A late line may be judged as of its own time, so what has lapsed is kept a little longer. */
+  private static final long LAPSED_KEPT_MS = 2000;
+
+  private final SpooledLog log;
+  private final LongSupplier presentMs;
+  private final Consumer<FromAgent.Follow> ask;
+  private final Surroundings surroundings = new Surroundings();
+
+  /** By {@link HotPlaces#key}. */
+  private final Map<Long, PlaceNews> places = new HashMap<>();
+
+  private Rulebook rulebook;
+  private int agent;
+
+  /** It is 0 until the guard is started, and rises each time that it drops its news. */
+  private int edition;
+
+  private long tidiedMs;
+
+  /** {@code ask} takes the request that holds from now on, which is mostly the one before. */
+  public BreachGuard(
+      Rulebook rulebook, SpooledLog log, LongSupplier presentMs, Consumer<FromAgent.Follow> ask) {
+    this.rulebook = rulebook;
+    this.agent = log.agent();
+    this.log = log;
+    this.presentMs = presentMs;
+    this.ask = ask;
+  }
+
+  /** Until then it holds nothing, and costs neither the agent nor the cluster anything. */
+  public void start() {
+    edition++;
+    places.clear();
+    surroundings.note(log.last());
+    log.forEachHeld(this::add);
+    log.staging().queued().forEach(this::add);
+    review();
+  }
+
+  /** Goes on under a later version of the mission, by which other pieces may count. */
+  public void follow(Rulebook later, int indexThere) {
+    rulebook = later;
+    agent = indexThere;
+    restart();
+  }
+
+  /** Drops all but the actions that the cluster has yet to acknowledge, and asks for it again. */
+  public void restart() {
+    if (edition != 0) {
+      start();
+    }
+  }
+
+  public void hear(ToAgent.News news) {
+    if (news.changeNumber() != rulebook.mission().changeNumber()
+        || news.rule() >= rulebook.rules().size()) {
+      return;
+    }
+    Rule rule = rulebook.rules().get(news.rule());
+    for (int place : rule.places().named(news.place())) {
+      if (rule.span(place).changeNumber() == news.addedBy() && rule.summary().precheck() != null) {
+        newsOf(rule, place).merge(news.items(), 0);
+      }
+    }
+  }
+
+  /** Takes each of the robot's events once, before it is sent. */
+  public void note(Event event) {
+    if (edition != 0) {
+      add(event);
+      review();
+    }
+  }
+
+  /** Null if it knows of no rule that the action would break. */
+  public @Nullable WouldBreak check(Event action) {
+    for (Rule rule : rulebook.rules()) {
+      Precheck precheck = rule.summary().precheck();
+      if (precheck == null) {
+        continue;
+      }
+      for (int place : placesOf(rule, action)) {
+        if (rule.span(place).holds(action.timeMs())
+            && action.timeMs() < rulebook.mission().endsMs()
+            && precheck.wouldBreak(agent, action, place, newsOf(rule, place))) {
+          return new WouldBreak(rule.spec().name(), rule.spec().places().get(place).name());
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Call it at least every two seconds, since a robot with an old fix may be ever further away. */
+  public void review() {
+    if (edition == 0) {
+      return;
+    }
+    long nowMs = presentMs.getAsLong();
+    ask.accept(
+        surroundings.request(edition, rulebook.mission().rosterHistory(agent).at(nowMs), nowMs));
+    if (Math.abs(nowMs - tidiedMs) >= TIDY_EVERY_MS) {
+      tidiedMs = nowMs;
+      places.forEach(
+          (key, news) ->
+              Objects.requireNonNull(
+                      rulebook.rules().get(HotPlaces.ruleOf(key)).summary().precheck())
+                  .dropLapsed(news, nowMs - LAPSED_KEPT_MS));
+      places.values().removeIf(news -> news.size() == 0);
+    }
+  }
+
+  private void add(Event event) {
+    surroundings.note(event);
+    if (event.type() == EventType.POSITION) {
+      return;
+    }
+    for (Rule rule : rulebook.rules()) {
+      Precheck precheck = rule.summary().precheck();
+      if (precheck != null) {
+        for (int place : placesOf(rule, event)) {
+          precheck.add(agent, event, newsOf(rule, place));
+        }
+      }
+    }
+  }
+
+  /** Nothing counts from before the agent's service. */
+  private int[] placesOf(Rule rule, Event event) {
+    return event.timeMs() < rulebook.mission().countsFromMs(agent)
+        ? Places.NONE
+        : rule.filter().placesOf(agent, event);
+  }
+
+  private PlaceNews newsOf(Rule rule, int place) {
+    return places.computeIfAbsent(HotPlaces.key(rule.index(), place), _ -> new PlaceNews());
+  }
+}

@@ -1,0 +1,171 @@
+package jigsaw.evidence.intake;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import jigsaw.core.geo.Box;
+import jigsaw.core.geo.Shape;
+import jigsaw.core.report.HotPlaces;
+import jigsaw.core.report.PlaceNews;
+import jigsaw.core.rule.Rule;
+import jigsaw.core.scope.AgentBound;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.evidence.context.StripeContext;
+import jigsaw.evidence.report.NewsCopy;
+import jigsaw.wire.agent.FromAgent;
+import jigsaw.wire.agent.ToAgent;
+
+/**
+ * Sends one link the news of the places around its agent. A write costs far more than a frame, so
+ * only urgent news of a near place is sent by itself. The rest goes along with acknowledgements.
+ */
+final class NewsFollower implements NewsCopy.Follower {
+  /** It follows so many places at most, the nearest. Only an agent with no fix asks for more. */
+  private static final int MOST_PLACES = 1024;
+
+  /** One write has the news of so many near places at most, and of so many far ones. */
+  private static final int MOST_NEAR_FRAMES = 64;
+
+  private static final int MOST_FAR_FRAMES = 2;
+
+  /** Asking needs no credit, so a request that comes sooner than this after another must wait. */
+  private static final long LEAST_MS_BETWEEN_SEARCHES = 200;
+
+  private record Candidate(long key, double distanceM) {}
+
+  private final StripeContext stripe;
+  private final NewsCopy copy;
+  private final Session session;
+  private final AckSender acknowledgements;
+  private FromAgent.Follow asked = FromAgent.Follow.NOTHING;
+
+  /** What the places were chosen for. */
+  private FromAgent.Follow served = FromAgent.Follow.NOTHING;
+
+  private int servedChangeNumber;
+  private long nextSearchMs = Long.MIN_VALUE;
+
+  /** The nearest first, and for each the version of its news that the agent has. */
+  private List<NewsCopy.Place> places = List.of();
+
+  private long[] told = {};
+  private int nearCount;
+
+  /** The far places take turns. */
+  private int nextFar;
+
+  NewsFollower(StripeContext stripe, NewsCopy copy, Session session, AckSender acknowledgements) {
+    this.stripe = stripe;
+    this.copy = copy;
+    this.session = session;
+    this.acknowledgements = acknowledgements;
+  }
+
+  void follow(FromAgent.Follow request) {
+    copy.countFollowers(Integer.signum(request.edition()) - Integer.signum(asked.edition()));
+    asked = request;
+    if (request.edition() == 0) {
+      setPlaces(List.of(), 0);
+    } else {
+      tell();
+    }
+  }
+
+  @Override
+  public void onNews(boolean urgent) {
+    if (urgent) {
+      tell();
+    } else {
+      acknowledgements.hold(session);
+    }
+  }
+
+  /** Sends what the agent lacks, or a part of that. */
+  void tell() {
+    if (asked.edition() == 0) {
+      return;
+    }
+    if (servedChangeNumber != copy.changeNumber() || !served.equals(asked)) {
+      if (stripe.nowMs() < nextSearchMs) {
+        acknowledgements.hold(session);
+      } else {
+        search();
+      }
+    }
+    // A send may close the link, which then follows nothing.
+    int nearLeft = MOST_NEAR_FRAMES;
+    for (int i = 0; i < nearCount && nearLeft > 0; i++) {
+      nearLeft -= tellOf(i) ? 1 : 0;
+    }
+    int farLeft = MOST_FAR_FRAMES;
+    for (int i = nearCount; i < places.size() && farLeft > 0; i++) {
+      nextFar = (nextFar + 1) % (places.size() - nearCount);
+      farLeft -= tellOf(nearCount + nextFar) ? 1 : 0;
+    }
+    if (nearLeft == 0) {
+      acknowledgements.hold(session);
+    }
+  }
+
+  private boolean tellOf(int index) {
+    NewsCopy.Place place = places.get(index);
+    if (place.news.version() <= told[index]) {
+      return false;
+    }
+    PlaceNews items = place.news.since(told[index]);
+    told[index] = place.news.version();
+    int rule = HotPlaces.ruleOf(place.key);
+    PlaceSpec spec = stripe.mission().rules().get(rule).places().get(HotPlaces.placeOf(place.key));
+    session.send(
+        new ToAgent.News(servedChangeNumber, rule, spec.name(), spec.span().changeNumber(), items));
+    return true;
+  }
+
+  /** An agent hears of no place outside its own range or area, wherever it says that it is. */
+  private void search() {
+    nextSearchMs = stripe.nowMs() + LEAST_MS_BETWEEN_SEARCHES;
+    long wallMs = stripe.loop().wallMs();
+    AgentSpec row = stripe.mission().rosterHistory(session.agent.index).at(wallMs);
+    AgentBound bound = AgentBound.of(row, stripe.mission(), stripe.rulebook().reach().areas());
+    List<Candidate> found = new ArrayList<>();
+    for (Rule rule : stripe.rulebook().rules()) {
+      if (rule.summary().precheck() != null && rule.concerns(row)) {
+        double rangeM = rule.rangeM(row);
+        Box around = Box.around(asked.latE7(), asked.lonE7(), asked.farM() + rangeM);
+        for (int place : rule.places().touching(around, wallMs)) {
+          Shape shape = rule.places().shape(place);
+          double distanceM = shape.distanceM(asked.latE7(), asked.lonE7()) - rangeM;
+          if (distanceM <= asked.farM() && bound.touches(rule.spec(), shape)) {
+            found.add(new Candidate(HotPlaces.key(rule.index(), place), distanceM));
+          }
+        }
+      }
+    }
+    found.sort(Comparator.comparingDouble(Candidate::distanceM));
+    List<Candidate> nearest = found.subList(0, Math.min(found.size(), MOST_PLACES));
+    if (served.edition() != asked.edition()) {
+      Arrays.fill(told, 0);
+    }
+    servedChangeNumber = copy.changeNumber();
+    setPlaces(
+        nearest.stream().map(one -> copy.place(one.key)).toList(),
+        (int) nearest.stream().filter(one -> one.distanceM <= asked.nearM()).count());
+  }
+
+  private void setPlaces(List<NewsCopy.Place> next, int nextNearCount) {
+    Map<NewsCopy.Place, Long> toldOf = new HashMap<>();
+    for (int i = 0; i < places.size(); i++) {
+      toldOf.put(places.get(i), told[i]);
+    }
+    places.subList(0, nearCount).forEach(place -> place.near.remove(this));
+    served = asked;
+    places = next;
+    nearCount = nextNearCount;
+    told = places.stream().mapToLong(place -> toldOf.getOrDefault(place, 0L)).toArray();
+    places.subList(0, nearCount).forEach(place -> place.near.add(this));
+  }
+}

@@ -1,0 +1,16 @@
+package jigsaw.shard.region;
+
+import jigsaw.core.report.NewsBoard;
+import jigsaw.core.report.NewsUpdate;
+
+/** The news of a shard's places, as its leader shares it with other regions. */
+public interface SharedNews {
+  /** What this leader has published. It keeps that up for a few seconds after each call. */
+  NewsBoard board();
+
+  /** Takes the news of a foreign place from its owner. */
+  void learn(NewsUpdate update);
+
+  /** It is 0 unless agents follow this leader's news, and changes when it drops what it has. */
+  long edition();
+}

@@ -497,9 +497,7 @@ public final class Agent {
   }
 
   private void reportDamage() {
-    report(
-        Trouble.Kind.DAMAGED,
-        "some lines that waited in the spool cannot be read, so all until now is blind");
+    report(Trouble.Kind.DAMAGED, Trouble.OF_DAMAGE);
   }
 
   private void compile(byte[] missionUpdate, boolean afresh) {

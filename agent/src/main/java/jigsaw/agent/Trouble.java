@@ -33,6 +33,9 @@ public record Trouble(Kind kind, int agent, String message) {
     LASTING_DOUBT
   }
 
+  static final String OF_DAMAGE =
+      "some lines that waited in the spool cannot be read, so all until now is blind";
+
   static String ofRejection(ToAgent.Reject.Cause cause, EntryRanges items) {
     String reason =
         switch (cause) {

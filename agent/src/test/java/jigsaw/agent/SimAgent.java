@@ -1,7 +1,5 @@
 package jigsaw.agent;
 
-import jigsaw.wire.agent.ToAgent;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +9,7 @@ import jigsaw.core.log.Marker;
 import jigsaw.core.spec.Mission;
 import jigsaw.host.sim.Machine;
 import jigsaw.host.sim.World;
+import jigsaw.wire.agent.ToAgent;
 
 /** A {@link Rig} with the calls of a {@link RobotAgent}, for the tests of what feeds one. */
 public final class SimAgent {

@@ -1,30 +1,31 @@
 package jigsaw.decide;
 
-import jigsaw.core.log.Event;
-import jigsaw.decide.settle.Warning;
-import jigsaw.core.spec.Step;
-import jigsaw.core.sample.Field;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import static jigsaw.decide.ScriptedShard.at;
+import static jigsaw.decide.ScriptedShard.CELLS;
 import static jigsaw.decide.ScriptedShard.SITES;
 import static jigsaw.decide.ScriptedShard.ZONES;
-import static jigsaw.decide.ScriptedShard.CELLS;
+import static jigsaw.decide.ScriptedShard.at;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.Map;
-import jigsaw.core.spec.Mission;
 import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import jigsaw.core.log.Event;
 import jigsaw.core.report.PlaceNews;
 import jigsaw.core.rule.Precheck;
-import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.core.sample.Field;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.SettingValue;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
+import jigsaw.core.spec.Step;
+import jigsaw.decide.settle.Warning;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a shard tells operators and agents of a place at the origin, before it is broken. */
 class WarningsTest {
@@ -34,7 +35,8 @@ class WarningsTest {
 
   private static Mission mission(long budgetWithinS) {
     Mission field =
-        Field.mission(Field.agent("one", 0).withKinds(KINDS), Field.agent("two", 0).withKinds(KINDS))
+        Field.mission(
+                Field.agent("one", 0).withKinds(KINDS), Field.agent("two", 0).withKinds(KINDS))
             .endingAt(Mission.NO_END);
     List<RuleSpec> rules = new ArrayList<>(field.rules());
     rules.set(SITES, rules.get(SITES).with("kinds", new SettingValue.Kinds(KINDS)));
@@ -176,10 +178,13 @@ class WarningsTest {
     return action.label().equals("c")
         && secondsOf("a", done)
             .filter(first -> first >= second - WITHIN_S)
-            .anyMatch(first -> secondsOf("b", done).anyMatch(next -> first < next && next < second));
+            .anyMatch(
+                first -> secondsOf("b", done).anyMatch(next -> first < next && next < second));
   }
 
   private static LongStream secondsOf(String kind, List<Event> done) {
-    return done.stream().filter(one -> one.label().equals(kind)).mapToLong(one -> one.timeMs() / 1000);
+    return done.stream()
+        .filter(one -> one.label().equals(kind))
+        .mapToLong(one -> one.timeMs() / 1000);
   }
 }

@@ -1,7 +1,5 @@
 package jigsaw.robot;
 
-import jigsaw.core.spec.Mission;
-
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +10,7 @@ import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.log.LateRecord;
 import jigsaw.core.log.RecoveredSpan;
+import jigsaw.core.spec.Mission;
 
 /** A simulated agent with two programs on its socket: one gives fixes, and one is a camera. */
 final class SocketRobot {

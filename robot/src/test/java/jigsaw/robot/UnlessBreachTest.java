@@ -1,16 +1,17 @@
 package jigsaw.robot;
 
-import jigsaw.core.log.Event;
-import java.util.concurrent.CompletableFuture;
-import jigsaw.core.log.EventType;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
-import jigsaw.core.spec.Mission;
+import java.util.concurrent.CompletableFuture;
+import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
 import jigsaw.core.report.PlaceNews;
+import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
-import org.junit.jupiter.api.Test;
 import jigsaw.wire.agent.ToAgent;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
 
 /** A camera that also reports the position, at a site that imagery and radio break within 20 s. */
 class UnlessBreachTest {
@@ -30,7 +31,7 @@ class UnlessBreachTest {
   }
 
   private void start(String fields) {
-    var _ = robot.greet(robot.newId() + fields);
+    var _ = robot.greet(robot.newId());
     robot.watch(12, fields);
   }
 

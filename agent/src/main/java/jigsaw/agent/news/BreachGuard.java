@@ -32,7 +32,7 @@ public final class BreachGuard {
   private final SpooledLog log;
   private final LongSupplier presentMs;
   private final Consumer<FromAgent.Follow> ask;
-  private final Surroundings surroundings = new Surroundings();
+  private final FollowedGround ground = new FollowedGround();
 
   /** By {@link HotPlaces#key}. */
   private final Map<Long, PlaceNews> places = new HashMap<>();
@@ -59,7 +59,7 @@ public final class BreachGuard {
   public void start() {
     edition++;
     places.clear();
-    surroundings.note(log.last());
+    ground.note(log.last());
     log.forEachHeld(this::add);
     log.staging().queued().forEach(this::add);
     review();
@@ -124,8 +124,7 @@ public final class BreachGuard {
       return;
     }
     long nowMs = presentMs.getAsLong();
-    ask.accept(
-        surroundings.request(edition, rulebook.mission().rosterHistory(agent).at(nowMs), nowMs));
+    ask.accept(ground.request(edition, rulebook.mission().rosterHistory(agent).at(nowMs), nowMs));
     if (Math.abs(nowMs - tidiedMs) >= TIDY_EVERY_MS) {
       tidiedMs = nowMs;
       places.forEach(
@@ -138,7 +137,7 @@ public final class BreachGuard {
   }
 
   private void add(Event event) {
-    surroundings.note(event);
+    ground.note(event);
     if (event.type() == EventType.POSITION) {
       return;
     }

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -32,7 +31,6 @@ import jigsaw.operator.alert.route.SendingRegion;
 import jigsaw.operator.incident.Incident;
 import jigsaw.operator.incident.IncidentTracker;
 import jigsaw.operator.status.Regions;
-import jigsaw.shard.answer.MissionQueries;
 import jigsaw.shard.answer.Situation;
 import jigsaw.wire.Cursor;
 import jigsaw.wire.Placement;
@@ -253,13 +251,13 @@ public final class Dispatcher {
    * Asks which places are near their limit, while this node sends to a route that wants them, until
    * the thread is interrupted.
    */
-  public void watchPlaces(MissionQueries queries, Supplier<Regions> regionsOfPlaces)
-      throws InterruptedException, ExecutionException {
+  public void watchPlaces(Supplier<Situation> look, Supplier<Regions> regionsOfPlaces)
+      throws InterruptedException {
     while (true) {
       if (own.stream().noneMatch(route -> route.nearLimit() && !route.hasEnded())) {
         near.forget();
       } else {
-        Situation found = queries.warnings().get();
+        Situation found = look.get();
         // The mission may have changed meanwhile, and the later one has all the earlier's places.
         near.note(configuration.get().mission(), regionsOfPlaces.get(), found, clockMs.getAsLong());
       }

@@ -8,7 +8,7 @@ import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.Sha256;
 import jigsaw.core.spec.Mission;
 import jigsaw.decide.settle.Warning;
-import jigsaw.operator.status.NearPlaces;
+import jigsaw.operator.explain.NearPlaces;
 import jigsaw.operator.status.Regions;
 import jigsaw.shard.answer.Situation;
 import tools.jackson.databind.node.ObjectNode;
@@ -54,10 +54,13 @@ final class NearWatch {
     return seen;
   }
 
-  /** Takes a look that has just ended. {@code regions} are those of the same mission. */
+  /**
+   * Takes a look at this region's own places, which has just ended. {@code regions} are those of
+   * the same mission.
+   */
   void note(Mission mission, Regions regions, Situation found, long nowMs) {
     Map<String, Near> places = new HashMap<>(seen.places);
-    for (Warning at : NearPlaces.owned(mission, found)) {
+    for (Warning at : found.warnings()) {
       ObjectNode content = NearPlaces.toJson(mission, at);
       places.put(
           nameOf(content.path("rule").asString(), content.path("place").asString()),

@@ -11,7 +11,6 @@ import jigsaw.core.spec.RangeLimit;
 import jigsaw.core.spec.StandDown;
 import jigsaw.decide.settle.Warning;
 import jigsaw.files.text.Json;
-import jigsaw.operator.status.NearPlaces;
 import jigsaw.shard.answer.Situation;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;

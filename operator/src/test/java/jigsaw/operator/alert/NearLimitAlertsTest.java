@@ -1,8 +1,12 @@
 package jigsaw.operator.alert;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.function.Consumer;
+import jigsaw.core.bytes.FormatChange;
+import jigsaw.core.bytes.Release;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.SettingValue;
@@ -36,6 +40,12 @@ class NearLimitAlertsTest {
     pass(seconds, near, List.of());
   }
 
+  private void add(Consumer<ObjectNode> options) {
+    Release finalized = new Release("test", FormatChange.WARNINGS.format());
+    finalized.use(finalized.newestFormat());
+    finalized.run(() -> pager.add(options));
+  }
+
   private void handOver() {
     pager.deliveries = pager.copyInto(new Deliveries());
     pager.near = new NearWatch();
@@ -43,7 +53,7 @@ class NearLimitAlertsTest {
 
   @Test
   void aPlaceThatHoversWarnsOnceAndAgainOnlyAfterACalmMinute() {
-    pager.add(route -> route.put("near_limit", true));
+    add(route -> route.put("near_limit", true));
     for (int i = 0; i < 10; i++) {
       pass(1, true);
       pass(50, false);
@@ -61,7 +71,7 @@ class NearLimitAlertsTest {
 
   @Test
   void aNodeThatTakesOverNeitherRepeatsAWarningNorEndsItEarly() {
-    pager.add(route -> route.put("near_limit", true).put("format", "alertmanager"));
+    add(route -> route.put("near_limit", true).put("format", "alertmanager"));
     pass(1, true);
     handOver();
     pass(5, true);
@@ -75,8 +85,14 @@ class NearLimitAlertsTest {
   }
 
   @Test
+  void aRouteGetsWarningsOnlyOnceEveryNodeCanReadIt() {
+    assertThatThrownBy(() -> pager.add(route -> route.put("near_limit", true)))
+        .hasMessageContaining("cluster finalize");
+  }
+
+  @Test
   void aShardThatIsAwayEndsNoWarning() {
-    pager.add(route -> route.put("near_limit", true));
+    add(route -> route.put("near_limit", true));
     pass(1, true);
     pass(200, false, List.of(0));
     pass(5, true);
@@ -85,14 +101,14 @@ class NearLimitAlertsTest {
 
   @Test
   void onlyARouteThatAsksForTheRuleGetsItsWarnings() {
-    pager.add(_ -> {});
+    add(_ -> {});
     pass(3, true);
-    pager.add(route -> route.put("near_limit", true).putArray("rules").add("limits"));
+    add(route -> route.put("near_limit", true).putArray("rules").add("limits"));
     pass(3, true);
     assertThat(pager.messages).isEmpty();
-    pager.add(route -> route.put("near_limit", true).putArray("rules").add(rule.name()));
+    add(route -> route.put("near_limit", true).putArray("rules").add(rule.name()));
     pass(3, true);
-    pager.add(_ -> {});
+    add(_ -> {});
     pass(1, true);
     assertThat(pager.states()).containsExactly("firing", "resolved");
   }

@@ -95,10 +95,9 @@ final class ZoneState implements PlaceState, Outlook {
   }
 
   private static boolean raise(SortedLongMap<MinuteTotals> minutes, SquadTotal at, long amount) {
-    MinuteTotals minute = minutes.get(minuteOf(at.second()));
-    if (minute == null) {
-      minute = minutes.put(minuteOf(at.second()), new MinuteTotals());
-    }
+    MinuteTotals held = minutes.get(minuteOf(at.second()));
+    MinuteTotals minute =
+        held != null ? held : minutes.put(minuteOf(at.second()), new MinuteTotals());
     return minute.raise(at.squad(), (int) (at.second() % MINUTE), amount);
   }
 

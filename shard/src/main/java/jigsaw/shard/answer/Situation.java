@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.api.feed.Focus;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.FormatChange;
@@ -54,6 +55,14 @@ public record Situation(
     public void write(ByteWriter out) {
       copied.write(out);
     }
+  }
+
+  /** Only the warnings, and only those of these places. */
+  public Situation warningsAt(Focus places) {
+    return new Situation(
+        List.of(),
+        warnings.stream().filter(at -> places.holds(at.rule(), at.place())).toList(),
+        unavailableShards);
   }
 
   public Situation plus(Situation other) {

@@ -18,6 +18,7 @@ import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
 import jigsaw.core.report.HotPlaces;
+import jigsaw.core.report.SharedNews;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Homes;
 import jigsaw.decide.Decider;

@@ -5,6 +5,7 @@ import java.util.Deque;
 import java.util.Set;
 import jigsaw.core.report.NewsBoard;
 import jigsaw.core.report.NewsUpdate;
+import jigsaw.core.report.SharedNews;
 import jigsaw.schema.border.BorderReceipt;
 
 /**

@@ -1,38 +1,39 @@
 package jigsaw.system;
 
-import jigsaw.core.log.Event;
-import jigsaw.core.sample.Field;
-import jigsaw.core.spec.Roster;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
-import jigsaw.agent.AgentSettings;
-import jigsaw.core.spec.AgentSpec;
-import jigsaw.core.sample.Borderland;
-import java.util.concurrent.Callable;
-import jigsaw.client.ClusterClient;
-import jigsaw.client.ClusterFolder;
-import jigsaw.client.Credential;
-import java.time.Duration;
-import java.nio.file.Files;
-import jigsaw.client.HomeFinder;
+
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
-import jigsaw.files.text.Json;
-import tools.jackson.databind.JsonNode;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import jigsaw.core.spec.Mission;
-import jigsaw.files.mission.MissionFiles;
-import jigsaw.agent.NotRecordedException;
 import java.util.Optional;
-import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import jigsaw.agent.AgentSettings;
+import jigsaw.agent.NotRecordedException;
 import jigsaw.agent.RobotAgent;
+import jigsaw.agent.news.WouldBreak;
+import jigsaw.client.ClusterClient;
+import jigsaw.client.ClusterFolder;
+import jigsaw.client.Credential;
+import jigsaw.client.HomeFinder;
+import jigsaw.core.log.Event;
+import jigsaw.core.sample.Borderland;
+import jigsaw.core.sample.Field;
+import jigsaw.core.spec.AgentSpec;
+import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.Roster;
+import jigsaw.files.mission.MissionFiles;
+import jigsaw.files.text.Json;
 import jigsaw.wire.keys.SigningKey;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Test;
-import jigsaw.agent.news.WouldBreak;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Real robots of two regions at west's places on the border, with a pager. The site is broken by a
@@ -96,7 +97,11 @@ class WarningsOnNodesTest {
         for (int node = 0; node < 3; node++) {
           regions.processes("west").kill(node);
           regions.processes("east").kill(node);
-          await(() -> Jigsaw.run("warnings", "--json", "--cluster", regions.dir()).out().equals(listed));
+          await(
+              () ->
+                  Jigsaw.run("warnings", "--json", "--cluster", regions.dir())
+                      .out()
+                      .equals(listed));
           regions.up();
         }
       }
@@ -148,7 +153,8 @@ class WarningsOnNodesTest {
   }
 
   private JsonNode warningsFor(ClusterFolder folder, String region) throws Exception {
-    String entry = operator.give("access add of-%s --role viewer --region %1$s --json".formatted(region));
+    String entry =
+        operator.give("access add of-%s --role viewer --region %1$s --json".formatted(region));
     Credential token = Credential.of(Json.MAPPER.readTree(entry).path("token").asString());
     return ClusterClient.connect(folder.withToken(token)).document("warnings").path("warnings");
   }

@@ -28,6 +28,7 @@ import jigsaw.node.http.request.Parameters;
 import jigsaw.node.http.request.ReaderScope;
 import jigsaw.node.http.request.Reply;
 import jigsaw.node.http.request.Tokens;
+import jigsaw.node.http.request.Viewpoint;
 import jigsaw.operator.Console;
 import jigsaw.operator.MapTiles;
 import jigsaw.operator.access.Person;
@@ -37,6 +38,7 @@ import jigsaw.operator.incident.IncidentTracker;
 import jigsaw.operator.status.Regions;
 import jigsaw.regions.reads.FarCalls;
 import jigsaw.regions.reads.SliceShelf;
+import jigsaw.shard.answer.Situation;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.node.ArrayNode;
@@ -128,10 +130,17 @@ public final class OperatorEndpoints implements AutoCloseable {
                 "near-limits",
                 () ->
                     dispatcher.watchPlaces(
-                        services.queries(),
+                        this::warningsAtOwnPlaces,
                         () -> known.slice(known.own()).get(Regions.class, Regions::new))),
             thread("alerts", dispatcher::send),
             thread("deliveries", dispatcher::compare));
+  }
+
+  /** A reader with no proofs gets no place of another region. */
+  private Situation warningsAtOwnPlaces() {
+    Viewpoint own =
+        gateway.viewpoint(gateway.known().own(), new ReaderScope.Outlook(List.of(), false, false));
+    return own.queries().warnings().join().warningsAt(own);
   }
 
   public TwinFinder twins() {

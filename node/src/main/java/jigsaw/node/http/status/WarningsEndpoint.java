@@ -11,7 +11,7 @@ import jigsaw.node.http.request.Gateway;
 import jigsaw.node.http.request.Parameters;
 import jigsaw.node.http.request.Reply;
 import jigsaw.node.http.request.Viewpoint;
-import jigsaw.operator.status.NearPlaces;
+import jigsaw.operator.explain.NearPlaces;
 import jigsaw.regions.merge.RegionPart;
 import jigsaw.shard.answer.MissionQueries;
 import jigsaw.shard.answer.Situation;
@@ -37,9 +37,10 @@ public final class WarningsEndpoint {
             gateway.merged(gateway.scope(parameters), WARNINGS, parameters, RegionPart::join)));
   }
 
+  /** Another region's place is left to that region, which alone knows all its pieces. */
   static List<Warning> seenBy(Viewpoint view, Situation found) {
-    return NearPlaces.owned(view.mission(), found).stream()
-        .filter(at -> view.holds(at.rule(), at.place()))
+    return found.warningsAt(view).warnings().stream()
+        .filter(at -> !view.mission().isForeign(at.rule(), at.place()))
         .toList();
   }
 

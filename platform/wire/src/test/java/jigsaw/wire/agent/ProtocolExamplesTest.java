@@ -1,7 +1,5 @@
 package jigsaw.wire.agent;
 
-import jigsaw.core.report.PlaceNews;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,6 +30,7 @@ import jigsaw.core.log.EventBatch;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.log.ReportedActions;
+import jigsaw.core.report.PlaceNews;
 import jigsaw.wire.HistoryStamp;
 import jigsaw.wire.keys.SigningKey;
 import jigsaw.wire.keys.VerifyingKey;

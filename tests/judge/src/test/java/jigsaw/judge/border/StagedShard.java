@@ -18,6 +18,7 @@ import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
 import jigsaw.core.report.NewsBoard;
 import jigsaw.core.report.NewsUpdate;
+import jigsaw.core.report.SharedNews;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Verdict;
@@ -27,7 +28,6 @@ import jigsaw.decide.archive.ArchiveRead;
 import jigsaw.decide.region.ExportItems;
 import jigsaw.decide.region.state.Import;
 import jigsaw.shard.region.Crossing;
-import jigsaw.shard.region.SharedNews;
 import jigsaw.wire.Placement;
 import org.jspecify.annotations.Nullable;
 

@@ -1,13 +1,12 @@
 package jigsaw.cli.load;
 
-import jigsaw.files.text.InputException;
-
 import java.io.Console;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import jigsaw.cli.io.Output;
+import jigsaw.files.text.InputException;
 import jigsaw.swarm.demo.Demo;
 import jigsaw.swarm.demo.RegionsDemo;
 import picocli.CommandLine.Command;

@@ -64,7 +64,9 @@ public final class SwarmCommand implements Callable<Integer> {
     }
     PrintWriter err = spec.commandLine().getErr();
     ClusterFolder folder = cluster.folder();
-    SwarmOptions options = new SwarmOptions(processes == null ? 0 : processes, acks, err::println, false, unlessBreach);
+    SwarmOptions options =
+        new SwarmOptions(
+            processes == null ? 0 : processes, acks, err::println, false, unlessBreach);
     PlayReport report;
     try (TraceReader lines = TraceReader.open(trace, folder.mission(), err::println)) {
       report = Swarm.play(folder, lines, options);

@@ -38,7 +38,12 @@ public final class Demo {
    * @param unlessBreach whether the robots ask their agents before each action
    */
   public static void run(
-      long seed, int basePort, boolean stay, boolean unlessBreach, Consumer<String> out, Consumer<String> progress)
+      long seed,
+      int basePort,
+      boolean stay,
+      boolean unlessBreach,
+      Consumer<String> out,
+      Consumer<String> progress)
       throws IOException, InterruptedException {
     Workload workload =
         Preset.DEMO
@@ -70,7 +75,8 @@ public final class Demo {
     return console;
   }
 
-  static FutureTask<PlayReport> play(ClusterFolder folder, Workload workload, SwarmOptions options) {
+  static FutureTask<PlayReport> play(
+      ClusterFolder folder, Workload workload, SwarmOptions options) {
     FutureTask<PlayReport> play = new FutureTask<>(() -> Swarm.play(folder, workload, options));
     Thread.ofPlatform().daemon().name("swarm").start(play);
     return play;

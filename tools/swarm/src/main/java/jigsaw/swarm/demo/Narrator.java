@@ -1,15 +1,13 @@
 package jigsaw.swarm.demo;
 
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import jigsaw.swarm.play.SwarmOptions;
-
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import jigsaw.client.ClusterClient;
@@ -19,11 +17,13 @@ import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.text.Json;
 import jigsaw.files.verdict.VerdictText;
+import jigsaw.swarm.play.SwarmOptions;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Picks from the feed what is worth a newcomer's attention. It knows only what the cluster says, and which actions the robots have left out.
+ * Picks from the feed what is worth a newcomer's attention. It knows only what the cluster says,
+ * and which actions the robots have left out.
  */
 final class Narrator {
   private final Mission mission;

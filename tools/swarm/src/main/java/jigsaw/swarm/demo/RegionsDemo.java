@@ -1,7 +1,5 @@
 package jigsaw.swarm.demo;
 
-import jigsaw.swarm.play.SwarmOptions;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
@@ -30,6 +28,7 @@ import jigsaw.swarm.generate.Scenario;
 import jigsaw.swarm.generate.fleet.Preset;
 import jigsaw.swarm.generate.fleet.Workload;
 import jigsaw.swarm.play.PlayReport;
+import jigsaw.swarm.play.SwarmOptions;
 import jigsaw.wire.Placement;
 import tools.jackson.databind.JsonNode;
 
@@ -75,7 +74,8 @@ public final class RegionsDemo {
       }
       cluster.up();
       String console = Demo.invite(folder, progress);
-      new RegionsDemo(folder, workload, out).narrate(links, Demo.play(folder, workload, new SwarmOptions(1, null, _ -> {})));
+      new RegionsDemo(folder, workload, out)
+          .narrate(links, Demo.play(folder, workload, new SwarmOptions(1, null, _ -> {})));
       Demo.stayIf(stay, console, progress);
     }
   }

@@ -1,18 +1,17 @@
 package jigsaw.swarm.play;
 
-import java.util.function.UnaryOperator;
-import java.util.function.BiConsumer;
-import jigsaw.core.log.EventType;
-import jigsaw.agent.news.WouldBreak;
-
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import jigsaw.agent.Agent;
 import jigsaw.agent.link.Alarm;
+import jigsaw.agent.news.WouldBreak;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
 import jigsaw.core.rule.Urgency;
 import jigsaw.host.Dialer;
 import jigsaw.host.Link;

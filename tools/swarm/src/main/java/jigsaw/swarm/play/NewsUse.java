@@ -6,7 +6,9 @@ package jigsaw.swarm.play;
  */
 enum NewsUse {
   NONE,
-  /** They follow it as a robot's own agent does, but play the trace as it is, so it can be judged. */
+  /**
+   * They follow it as a robot's own agent does, but play the trace as it is, so it can be judged.
+   */
   FOLLOW,
   /** They also leave out each action that would break a rule, and record only its position. */
   UNLESS_BREACH;

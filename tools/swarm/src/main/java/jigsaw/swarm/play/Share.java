@@ -1,16 +1,12 @@
 package jigsaw.swarm.play;
 
-import jigsaw.core.log.EventType;
-import java.util.HashSet;
-import java.util.Set;
-import jigsaw.files.text.Times;
-import jigsaw.agent.news.WouldBreak;
-
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -20,9 +16,12 @@ import jigsaw.agent.AgentSettings;
 import jigsaw.agent.GroupListener;
 import jigsaw.agent.Trouble;
 import jigsaw.agent.mission.Member;
+import jigsaw.agent.news.WouldBreak;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.EventType;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;
+import jigsaw.files.text.Times;
 import jigsaw.host.Dialer;
 import jigsaw.host.Forwarding;
 import jigsaw.host.Host;

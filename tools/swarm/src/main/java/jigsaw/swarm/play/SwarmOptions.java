@@ -14,7 +14,11 @@ import org.jspecify.annotations.Nullable;
  * @param unlessBreach whether agents leave out each action that they know would break a rule
  */
 public record SwarmOptions(
-    int processes, @Nullable Path acks, Consumer<String> progress, boolean light, boolean unlessBreach) {
+    int processes,
+    @Nullable Path acks,
+    Consumer<String> progress,
+    boolean light,
+    boolean unlessBreach) {
   /** Begins each line of progress that tells of an action which was left out. */
   public static final String STOPPED = "STOPPED    ";
 
@@ -23,7 +27,8 @@ public record SwarmOptions(
 
   public static final int MAX_PROCESSES = 1000;
 
-  public SwarmOptions(int processes, @Nullable Path acks, Consumer<String> progress, boolean light) {
+  public SwarmOptions(
+      int processes, @Nullable Path acks, Consumer<String> progress, boolean light) {
     this(processes, acks, progress, light, false);
   }
 

@@ -1,6 +1,5 @@
-package jigsaw.operator.status;
+package jigsaw.operator.explain;
 
-import java.util.List;
 import jigsaw.core.rule.RuleTypes;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
@@ -8,19 +7,11 @@ import jigsaw.core.spec.RuleSpec;
 import jigsaw.decide.settle.Warning;
 import jigsaw.files.text.Json;
 import jigsaw.files.text.Times;
-import jigsaw.shard.answer.Situation;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The places that are near their limit, as operators and their programs are told of them. */
 public final class NearPlaces {
   private NearPlaces() {}
-
-  /** Another region's place is left to that region, which alone knows all its pieces. */
-  public static List<Warning> owned(Mission mission, Situation found) {
-    return found.warnings().stream()
-        .filter(at -> !mission.isForeign(at.rule(), at.place()))
-        .toList();
-  }
 
   public static ObjectNode toJson(Mission mission, Warning warning) {
     RuleSpec rule = mission.rules().get(warning.rule());

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Chooses the ground whose news an agent follows. Each request costs the node a search, so it asks
  * for more than it needs, and again only when it may be about to leave that.
  */
-final class Surroundings {
+final class FollowedGround {
   /** It hears at once of the places that it could reach in so many seconds. */
   private static final int NEAR_SECONDS = 12;
 

@@ -1,7 +1,4 @@
-package jigsaw.shard.region;
-
-import jigsaw.core.report.NewsBoard;
-import jigsaw.core.report.NewsUpdate;
+package jigsaw.core.report;
 
 /** The news of a shard's places, as its leader shares it with other regions. */
 public interface SharedNews {

@@ -1,5 +1,7 @@
 package jigsaw.node.http.orders;
 
+import jigsaw.node.http.request.Rights;
+
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
@@ -41,6 +43,7 @@ public record AlertTestEndpoint(Administration administration, Dispatcher dispat
             .filter(route -> !caller.isConfined() || isOnlyFor(caller.regions(), route))
             .toList();
     List<String> names = routes.stream().map(AlertRoute::name).toList();
+    Rights.require(!caller.isConfined() || names.contains(name), caller, "test " + name);
     if (!names.contains(name)) {
       throw ApiException.notFound(Spelling.unknown("route", name, names));
     }

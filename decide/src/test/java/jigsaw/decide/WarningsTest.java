@@ -72,6 +72,7 @@ class WarningsTest {
     shard.decide(seconds);
     List<Warning> found = new ArrayList<>();
     shard.decider().view().warnings().forEachRemaining(one -> one.ifPresent(found::add));
+    found.replaceAll(shard.decider().hints().nearZones()::extend);
     return found.stream().filter(one -> one.rule() == rule).toList();
   }
 
@@ -100,6 +101,19 @@ class WarningsTest {
         .containsExactly(new Warning(ZONES, 0, 50, 100, at(3), List.of()));
     shard.record(0, emit(at(6), 50));
     assertThat(warnings(shard, 7, ZONES)).isEmpty();
+  }
+
+  @Test
+  void aZoneThatStaysNearKeepsItsTimeThoughItsOldTotalsAreDropped() {
+    ScriptedShard shard = new ScriptedShard(mission(WITHIN_S));
+    for (int second = 1; second < 400; second++) {
+      shard.record(0, emit(at(second) - 500, 6));
+      if (second % 10 == 0) {
+        shard.seal(second, 0, 1);
+      }
+      shard.decide(second);
+    }
+    assertThat(warnings(shard, 399, ZONES)).extracting(Warning::sinceMs).containsExactly(at(8));
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import jigsaw.core.change.Amendment;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
 import jigsaw.core.report.PlaceNews;
@@ -108,9 +109,27 @@ class UnlessBreachTest {
   }
 
   @Test
-  void newsOfAnotherVersionOfTheMissionRefusesNothing() {
+  void whenTheMissionChangesTheNewsLastsOnlyUntilItCouldHaveComeAgain() {
+    start(FIRST);
+    hearOfRadio(0);
+    Mission first = mission();
+    long edgeMs = first.endOf(first.windowOf(robot.agent.world().wallMs()));
+    robot.agent.announce(
+        Amendment.apply(first, first.endingAt(edgeMs + 600_000), edgeMs).mission());
+    for (int second = 0; second < 12 && robot.agent.mission().changeNumber() == 0; second++) {
+      robot.watch(1, FIRST);
+    }
+    assertThat(robot.agent.mission().changeNumber()).isEqualTo(1);
+    assertThat(act(RobotTruth.IMAGERY)).isEqualTo(REFUSAL);
+    robot.watch(3, FIRST);
+    hearOfRadio(0);
+    assertThat(act(RobotTruth.IMAGERY)).contains("\"recorded\":true");
+  }
+
+  @Test
+  void newsOfALaterVersionCountsBeforeTheAgentHasThatVersion() {
     start(FIRST);
     hearOfRadio(1);
-    assertThat(act(RobotTruth.IMAGERY)).contains("\"recorded\":true");
+    assertThat(act(RobotTruth.IMAGERY)).isEqualTo(REFUSAL);
   }
 }

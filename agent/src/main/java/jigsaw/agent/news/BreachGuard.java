@@ -1,10 +1,13 @@
 package jigsaw.agent.news;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import jigsaw.agent.spool.SpooledLog;
 import jigsaw.core.geo.Places;
 import jigsaw.core.log.Event;
@@ -14,6 +17,8 @@ import jigsaw.core.report.PlaceNews;
 import jigsaw.core.rule.Precheck;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
+import jigsaw.core.spec.PlaceSpec;
+import jigsaw.core.spec.RuleSpec;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.ToAgent;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +34,9 @@ public final class BreachGuard {
   /** A late line may be judged as of its own time, so what has lapsed is kept a little longer. */
   private static final long LAPSED_KEPT_MS = 2000;
 
+  /** After a change of the mission, the cluster has told it everything again within this time. */
+  private static final long RETOLD_MS = 2000;
+
   private final SpooledLog log;
   private final LongSupplier presentMs;
   private final Consumer<FromAgent.Follow> ask;
@@ -37,6 +45,12 @@ public final class BreachGuard {
   /** By {@link HotPlaces#key}. */
   private final Map<Long, PlaceNews> places = new HashMap<>();
 
+  /**
+   * What it knew of the same places before the mission last changed, and until when that counts.
+   */
+  private final Map<Long, PlaceNews> former = new HashMap<>();
+
+  private long formerUntilMs;
   private Rulebook rulebook;
   private int agent;
 
@@ -59,6 +73,7 @@ public final class BreachGuard {
   public void start() {
     edition++;
     places.clear();
+    former.clear();
     ground.note(log.last());
     log.forEachHeld(this::add);
     log.staging().queued().forEach(this::add);
@@ -67,9 +82,24 @@ public final class BreachGuard {
 
   /** Goes on under a later version of the mission, by which other pieces may count. */
   public void follow(Rulebook later, int indexThere) {
+    Map<Long, PlaceNews> carried = new HashMap<>();
+    places.forEach(
+        (key, news) -> {
+          int index = HotPlaces.ruleOf(key);
+          RuleSpec was = rulebook.rules().get(index).spec();
+          PlaceSpec place = was.places().get(HotPlaces.placeOf(key));
+          // After a restore, the rule of that number may be another one.
+          if (index < later.rules().size()
+              && was.bare().equals(later.rules().get(index).spec().bare())) {
+            placesNamed(later.rules().get(index), place.name(), place.span().changeNumber())
+                .forEach(same -> carried.put(HotPlaces.key(index, same), news));
+          }
+        });
     rulebook = later;
     agent = indexThere;
     restart();
+    former.putAll(carried);
+    formerUntilMs = presentMs.getAsLong() + RETOLD_MS;
   }
 
   /** Drops all but the actions that the cluster has yet to acknowledge, and asks for it again. */
@@ -79,17 +109,24 @@ public final class BreachGuard {
     }
   }
 
+  /**
+   * The cluster may be ahead by a change for some seconds, and its news is no less true for that.
+   */
   public void hear(ToAgent.News news) {
-    if (news.changeNumber() != rulebook.mission().changeNumber()
+    if (news.changeNumber() < rulebook.mission().changeNumber()
         || news.rule() >= rulebook.rules().size()) {
       return;
     }
     Rule rule = rulebook.rules().get(news.rule());
-    for (int place : rule.places().named(news.place())) {
-      if (rule.span(place).changeNumber() == news.addedBy() && rule.summary().precheck() != null) {
-        newsOf(rule, place).merge(news.items(), 0);
-      }
+    if (rule.summary().precheck() != null) {
+      placesNamed(rule, news.place(), news.addedBy())
+          .forEach(place -> newsOf(rule, place).merge(news.items(), 0));
     }
+  }
+
+  private static IntStream placesNamed(Rule rule, String name, int addedBy) {
+    return Arrays.stream(rule.places().named(name))
+        .filter(place -> rule.span(place).changeNumber() == addedBy);
   }
 
   /** Takes each of the robot's events once, before it is sent. */
@@ -110,7 +147,8 @@ public final class BreachGuard {
       for (int place : placesOf(rule, action)) {
         if (rule.span(place).holds(action.timeMs())
             && action.timeMs() < rulebook.mission().endsMs()
-            && precheck.wouldBreak(agent, action, place, newsOf(rule, place))) {
+            && allNewsOf(rule, place)
+                .anyMatch(news -> precheck.wouldBreak(agent, action, place, news))) {
           return new WouldBreak(rule.spec().name(), rule.spec().places().get(place).name());
         }
       }
@@ -145,7 +183,7 @@ public final class BreachGuard {
       Precheck precheck = rule.summary().precheck();
       if (precheck != null) {
         for (int place : placesOf(rule, event)) {
-          precheck.add(agent, event, newsOf(rule, place));
+          allNewsOf(rule, place).forEach(news -> precheck.add(agent, event, news));
         }
       }
     }
@@ -156,6 +194,17 @@ public final class BreachGuard {
     return event.timeMs() < rulebook.mission().countsFromMs(agent)
         ? Places.NONE
         : rule.filter().placesOf(agent, event);
+  }
+
+  /** The change may have taken back a part of the former news, so the two are never merged. */
+  private Stream<PlaceNews> allNewsOf(Rule rule, int place) {
+    if (!former.isEmpty() && presentMs.getAsLong() >= formerUntilMs) {
+      former.clear();
+    }
+    PlaceNews earlier = former.get(HotPlaces.key(rule.index(), place));
+    return earlier == null
+        ? Stream.of(newsOf(rule, place))
+        : Stream.of(newsOf(rule, place), earlier);
   }
 
   private PlaceNews newsOf(Rule rule, int place) {

@@ -36,7 +36,7 @@ public record Warning(
   }
 
   /** Every member finds this from its state alone, so it outlasts a node's failure. */
-  private static long nearSinceMs(Rule rule, int place, PlaceState state, long nowMs) {
+  public static long nearSinceMs(Rule rule, int place, PlaceState state, long nowMs) {
     long firstMs = Math.max(rule.mission().startsMs(), rule.span(place).fromMs());
     long stepMs = Math.max(1000, rule.withinMs() / STEPS);
     long nearMs = nowMs;
@@ -58,6 +58,10 @@ public record Warning(
       }
     }
     return nearMs;
+  }
+
+  public Warning since(long timeMs) {
+    return new Warning(rule, place, used, breaksAt, timeMs, lacks);
   }
 
   public void write(ByteWriter out) {

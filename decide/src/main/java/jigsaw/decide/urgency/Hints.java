@@ -61,6 +61,7 @@ public final class Hints {
   private final PlaceDeciders placeDeciders;
   private final FleetCoverage coverage;
   private final List<Box> shardArea;
+  private final NearZones nearZones;
   private final BitSet maybeHot = new BitSet();
   private final BitSet maybeFull = new BitSet();
   private final BitSet maybeAnticipated = new BitSet();
@@ -83,6 +84,7 @@ public final class Hints {
     this.placeDeciders = placeDeciders;
     this.coverage = coverage;
     this.shardArea = shardArea;
+    nearZones = new NearZones(rulebook, placeDeciders.all());
     for (int i = 0; i < placeDeciders.all().size(); i++) {
       watched.set(i, !outlookOf(placeDeciders.get(i)).equals(Outlook.NONE));
     }
@@ -90,6 +92,11 @@ public final class Hints {
 
   public void advanceTo(long nowMs) {
     decidedMs = nowMs;
+    nearZones.advanceTo(nowMs);
+  }
+
+  public NearZones nearZones() {
+    return nearZones;
   }
 
   public void mayBeHot(BitSet changedPlaces) {

@@ -45,7 +45,7 @@ public record Situation(
       if (ownAgents.hasNext()) {
         copied.agents.add(decider.view().coverageOf(ownAgents.next()));
       } else if (places.hasNext()) {
-        places.next().ifPresent(copied.warnings::add);
+        places.next().map(decider.hints().nearZones()::extend).ifPresent(copied.warnings::add);
       } else {
         return false;
       }

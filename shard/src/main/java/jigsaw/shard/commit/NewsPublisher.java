@@ -119,7 +119,7 @@ final class NewsPublisher implements SharedNews {
       source = null;
       subscribers.clear();
       board.clear();
-    } else if (nowMs >= nextLookMs) {
+    } else if (nowMs >= nextLookMs && state.latestDecider().hints().decidedMs() > 0) {
       nextLookMs = nowMs + GATHER_MS;
       look(currentSource());
       subscribers.values().removeIf(subscriber -> nowMs - subscriber.heardMs >= LEASE_MS);

@@ -1,7 +1,5 @@
 package jigsaw.node.http.orders;
 
-import jigsaw.node.http.request.Rights;
-
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
@@ -14,6 +12,7 @@ import jigsaw.node.http.request.ApiException;
 import jigsaw.node.http.request.Background;
 import jigsaw.node.http.request.ConfirmedAnswers;
 import jigsaw.node.http.request.Reply;
+import jigsaw.node.http.request.Rights;
 import jigsaw.node.http.request.Tokens;
 import jigsaw.operator.access.Person;
 import jigsaw.operator.alert.Dispatcher;

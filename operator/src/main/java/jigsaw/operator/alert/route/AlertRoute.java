@@ -10,6 +10,7 @@ import jigsaw.api.configuration.Configuration;
 import jigsaw.api.configuration.RefusedChangeException;
 import jigsaw.control.admin.Administration;
 import jigsaw.control.admin.Outcome;
+import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RuleSpec;

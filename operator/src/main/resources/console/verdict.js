@@ -115,7 +115,7 @@ export function verdictAt(now, rule, place, atMs, moves = false) {
 /** @param {Explained} why */
 function evidenceWords({ verdict: { answer, evidence, contradicted, broke }, lost }) {
   if (broke) return `It broke its limit: ${broke.replaceAll("_", " ")}.`;
-  if (answer === "violation") return "";
+  if (answer === "violation") return contradicted ? "Later evidence contradicts this verdict." : "";
   if (contradicted) return "It was published as Clear, and later events proved that wrong.";
   if (answer === "clear" && evidence === "lost")
     return "It was published as Clear. A late event may break it, and the evidence that would tell has expired.";

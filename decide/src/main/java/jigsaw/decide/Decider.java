@@ -432,11 +432,7 @@ public final class Decider {
       left -= runner.attend(i, workQueue.take(i), scope, now, keptFrom, records);
     }
     if (coverage.takeLossesChanged()) {
-      placeDeciders.finishSaving();
-      for (int i = 0; i < placeDeciders.all().size(); i++) {
-        placeDeciders.get(i).review(records);
-        runner.finish(i, now, records);
-      }
+      runner.reviewAll(now, records);
     }
     limits.decide(now.before(placeDeciders.fenceWindow()), records);
     offenders.decide(now.before(placeDeciders.fenceWindow()), records);

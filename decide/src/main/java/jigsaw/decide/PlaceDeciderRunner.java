@@ -17,6 +17,7 @@ import jigsaw.decide.coverage.Offenders;
 import jigsaw.decide.coverage.WindowProgress;
 import jigsaw.decide.settle.PlaceDecider;
 import jigsaw.decide.settle.PlaceDeciders;
+import jigsaw.decide.settle.Shortfalls;
 
 /** Has one place decider at a time decide, and notes what each then waits for. */
 final class PlaceDeciderRunner {
@@ -51,9 +52,7 @@ final class PlaceDeciderRunner {
     PlaceDecider placeDecider = placeDeciders.toChange(i);
     if (tasks == WorkQueue.JUDGE
         && !placeDeciders.touched().get(i)
-        && placeDecider
-            .findings()
-            .staysUnbroken(now.before(placeDeciders.fenceWindow()).foreseen())) {
+        && placeDecider.staysUnbroken(now.before(placeDeciders.fenceWindow()).foreseen())) {
       // Nearly every place ends here when the next window comes into view.
       return WorkCost.FOR_A_LOOK;
     }
@@ -71,6 +70,16 @@ final class PlaceDeciderRunner {
     }
     finish(i, now, records);
     return WorkCost.spentOn(records.subList(earlier, records.size()));
+  }
+
+  /** Has every place settle anew the windows for which a lost agent's evidence has been found. */
+  void reviewAll(WindowProgress now, List<Verdict> records) {
+    placeDeciders.finishSaving();
+    for (int i = 0; i < placeDeciders.all().size(); i++) {
+      placeDeciders.get(i).review(records);
+      finish(i, now, records);
+    }
+    workQueue.addToShortfalls();
   }
 
   void finish(int i, WindowProgress now, List<Verdict> records) {
@@ -115,6 +124,10 @@ final class PlaceDeciderRunner {
     }
     foreseen.set(i, placeDecider.brokenFrom(now.begun()));
     workQueue.setProgress(i, placeDecider.settledTo(), placeDecider.blockingSquad());
+    Shortfalls shortfalls = placeDecider.shortfalls();
+    if (shortfalls != null) {
+      workQueue.setAwaited(i, shortfalls.awaitedSquads());
+    }
     workQueue.setBroken(i, placeDecider.brokenFrom(placeDecider.settledTo()));
   }
 

@@ -2,6 +2,8 @@ package jigsaw.decide;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import jigsaw.decide.coverage.FleetCoverage;
 import jigsaw.decide.settle.PlaceDeciders;
 
@@ -46,6 +48,12 @@ final class WorkQueue {
 
   /** Those that are both broken and unjudged. */
   private final BitSet pressing = new BitSet();
+
+  /** Those whose rule has a least number. A new window, or a seal, can prove such a Violation. */
+  private final BitSet shortfalls = new BitSet();
+
+  private final Map<Integer, int[]> awaitedSquads = new HashMap<>();
+  private final Map<Integer, BitSet> shortfallsBySquad = new HashMap<>();
 
   private final int[] blockingSquads;
   private final BitSet[] blockedBySquad;
@@ -133,9 +141,32 @@ final class WorkQueue {
   /** A window has ended. That does nothing for those that are blocked in an earlier one. */
   void windowEnded() {
     addTo(unblocked, SETTLE);
+    addToShortfalls();
+  }
+
+  void addToShortfalls() {
+    addTo(shortfalls, JUDGE | SETTLE);
+  }
+
+  /** The place decider has a least number, and these squads' coverage may prove it short. */
+  void setAwaited(int placeDecider, int[] squads) {
+    shortfalls.set(placeDecider);
+    int[] former = awaitedSquads.put(placeDecider, squads);
+    if (!Arrays.equals(former, squads)) {
+      for (int squad : former == null ? new int[0] : former) {
+        shortfallsBySquad.computeIfAbsent(squad, _ -> new BitSet()).clear(placeDecider);
+      }
+      for (int squad : squads) {
+        shortfallsBySquad.computeIfAbsent(squad, _ -> new BitSet()).set(placeDecider);
+      }
+    }
   }
 
   void coverageChanged(int squad) {
+    BitSet awaiting = shortfallsBySquad.get(squad);
+    if (awaiting != null) {
+      awaiting.stream().forEach(placeDecider -> add(placeDecider, JUDGE | SETTLE));
+    }
     BitSet blocked = blockedBySquad[squad];
     for (int placeDecider = blocked.nextSetBit(0);
         placeDecider >= 0;

@@ -14,20 +14,25 @@ import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
 import jigsaw.core.spec.SettingValue;
 import jigsaw.core.spec.Settings;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.GeometryFactory;
 
 class NewRuleTypeOrderTest {
   private static final Mission FLEET = Fleets.mission(2);
 
-  @Test
-  void aSeparationRuleWaitsForTheUpgrade() {
+  @ParameterizedTest
+  @ValueSource(strings = {"separation", "occupancy-shortfall"})
+  void aRuleOfANewTypeWaitsForTheUpgrade(String type) {
     PlaceSpec yard =
         new PlaceSpec("yard", new GeometryFactory().toGeometry(new Envelope(0, 9000, 0, 9000)), 0);
+    RuleSpec plain =
+        new RuleSpec("apart", type, RuleSpec.Scope.REACH, List.of(yard), Settings.NONE, 0);
     RuleSpec apart =
-        new RuleSpec("apart", "separation", RuleSpec.Scope.REACH, List.of(yard), Settings.NONE, 0)
-            .with("at_least", new SettingValue.Metres(20));
+        plain.isShortfall()
+            ? plain.withDefaultLimit(1).withEachPlace(place -> place.withLimit(1))
+            : plain.with("at_least", new SettingValue.Metres(20));
     Mission files =
         FLEET.withRules(Stream.concat(FLEET.rules().stream(), Stream.of(apart)).toList());
     Runnable order =

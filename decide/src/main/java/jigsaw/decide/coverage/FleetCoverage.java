@@ -21,6 +21,7 @@ import jigsaw.core.report.Coverage;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.NeededEvidence;
 import jigsaw.core.report.Outline;
+import jigsaw.core.rule.PlaceState.Suspect;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
@@ -257,6 +258,39 @@ public final class FleetCoverage {
         blocking = squad;
       }
     }
+    return firstOwedByRegions(rule, place, from, cap, blocking);
+  }
+
+  /**
+   * The agents that block the window, each with the time through which it is sealed. Null if the
+   * window lacks more than their unsealed events, as while a squad still reads the place's past.
+   */
+  public @Nullable List<Suspect> unsealedAgents(Rule rule, int place, long window) {
+    if (firstOwedByRegions(rule, place, window, window + 1, NO_SQUAD).window() == window) {
+      return null;
+    }
+    List<Suspect> unsealed = new ArrayList<>();
+    Box target = targetOf(rule, place);
+    for (int squad = reaches.next(0, squads.length, target);
+        squad != NO_SQUAD;
+        squad = reaches.next(squad + 1, squads.length, target)) {
+      if (squads[squad].firstBlocked(rule, place, window, window + 1, horizonMs) == window) {
+        List<Coverage> blockers = squads[squad].fewestBlockers(rule, place, window, horizonMs);
+        if (blockers == null || blockers.isEmpty()) {
+          return null;
+        }
+        blockers.forEach(one -> unsealed.add(new Suspect(one.agent(), one.sealedThroughMs())));
+      }
+    }
+    return unsealed;
+  }
+
+  public int squadOf(int agent) {
+    return roster.squadOf(agent);
+  }
+
+  /** The block so far, or an earlier one by what another region has yet to fold or send. */
+  private Block firstOwedByRegions(Rule rule, int place, long from, long cap, int blocking) {
     for (FoldedPlaces.Owed owed : folded.owedAt(rule, place)) {
       if (squads[owed.squad()].isHeard() && owed.windows().nextPresent(from) < cap) {
         cap = owed.windows().nextPresent(from);

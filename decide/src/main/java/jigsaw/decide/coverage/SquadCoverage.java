@@ -404,6 +404,15 @@ final class SquadCoverage {
     return fewest;
   }
 
+  /** The fewest blockers by any one view, each as that view has it. Null if all are folding. */
+  @Nullable List<Coverage> fewestBlockers(Rule rule, int place, long window, long horizonMs) {
+    return Arrays.stream(views)
+        .filter(view -> !isFolding(view, rule, place, window))
+        .map(view -> view.blockers(rule, place, window, horizonMs))
+        .min(Comparator.comparingInt(List::size))
+        .orElse(null);
+  }
+
   /** A replica that leaves the speaking to another has an old view, in which everybody blocks. */
   private List<SquadView> currentViews() {
     long currentFromMs = 0;

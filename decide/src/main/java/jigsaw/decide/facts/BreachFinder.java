@@ -493,10 +493,7 @@ public final class BreachFinder {
     return ofRun.window() + 1;
   }
 
-  /**
-   * Judges the changed windows before {@code limit}, and returns false at the first that needs
-   * {@link #judge}.
-   */
+  /** Judges the changed windows before the limit. False at the first that needs {@link #judge}. */
   public boolean staysUnbroken(long limit) {
     if (!foreign.isEmpty() || (!pendingRequests.isEmpty() && !undecided().isEmpty())) {
       return false;
@@ -592,7 +589,9 @@ public final class BreachFinder {
   public void write(ByteWriter out, long settledTo) {
     state.write(out.varint(keptFrom));
     RangeSet unjudged = changed;
-    if (!FormatChange.PARKED_CAUSE.isInUse() && mission.tolerance().isNone()) {
+    if (!FormatChange.PARKED_CAUSE.isInUse()
+        && mission.tolerance().isNone()
+        && state.shortfall() == null) {
       unjudged = withoutBroken(state.nearMisses().promisedWindows(settledTo, endWindow));
       unjudged.addAll(changed);
     }

@@ -8,7 +8,9 @@ import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.log.RangeSet;
 import jigsaw.core.verdict.EventRange;
+import jigsaw.core.verdict.Verdict;
 import jigsaw.decide.gaps.ProvedRun;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,19 @@ public final class Violations {
   private static final int MOST_RANGES = 64;
 
   private final NavigableMap<Long, ProvedRun> byFirstWindow = new TreeMap<>();
+
+  /** The shortfalls whose number later evidence has made up. Other rules have none. */
+  private final RangeSet contradicted = new RangeSet();
+
+  /** Not a copy. */
+  public RangeSet contradicted() {
+    return contradicted;
+  }
+
+  /** The Violation of windows from that one on, which end by {@link #nextChange}. */
+  public Verdict marked(long window, Verdict violation) {
+    return contradicted.contains(window) ? violation.asContradicted() : violation;
+  }
 
   /** Joins it to the run before, if the same events prove that. */
   public void extend(ProvedRun proof) {
@@ -102,7 +117,11 @@ public final class Violations {
   public long nextChange(long window) {
     ProvedRun proof = at(window);
     Long next = proof != null ? Long.valueOf(proof.to()) : byFirstWindow.higherKey(window);
-    return next == null ? Long.MAX_VALUE : next;
+    return Math.min(
+        next == null ? Long.MAX_VALUE : next,
+        contradicted.contains(window)
+            ? contradicted.nextAbsent(window)
+            : contradicted.nextPresent(window));
   }
 
   public void write(ByteWriter out) {

@@ -248,6 +248,7 @@ final class DoubtedWindows {
         continue;
       }
       GapEffect gapEffect = weigh(windows.first(i), windows.last(i) + 1);
+      addSuspects(gapEffect.unmet());
       addSuspects(gapEffect.parked().windows());
       addSuspects(gapEffect.closeIfParked().windows());
       addSuspects(gapEffect.hidden().windows().sharedWith(windows));

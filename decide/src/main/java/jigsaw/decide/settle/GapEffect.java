@@ -26,6 +26,7 @@ import jigsaw.decide.gaps.LostSpans;
  * @param pieces those with no fix
  * @param parked the windows that the log breaks if parked agents have kept their promises
  * @param closeIfParked the near misses among the windows on which a promise bears
+ * @param unmet for a shortfall, the windows in which what is certain does not keep the rule
  */
 record GapEffect(
     LostSpans hidden,
@@ -33,7 +34,8 @@ record GapEffect(
     LostSpans close,
     List<UnplacedPiece> pieces,
     LostSpans parked,
-    LostSpans closeIfParked) {
+    LostSpans closeIfParked,
+    RangeSet unmet) {
   static final GapEffect NOTHING = blank();
 
   private static GapEffect blank() {
@@ -43,7 +45,8 @@ record GapEffect(
         new LostSpans(),
         new ArrayList<>(),
         new LostSpans(),
-        new LostSpans());
+        new LostSpans(),
+        new RangeSet());
   }
 
   /**
@@ -60,6 +63,9 @@ record GapEffect(
       RangeSet judged) {
     GapEffect result = blank();
     RangeSet promised = state.promisedWindows(from, to).sharedWith(judged);
+    if (rule.spec().isShortfall()) {
+      result.unmet.addAll(promised);
+    }
     for (int i = 0; i < promised.rangeCount(); i++) {
       state.brokenIfParked(promised.first(i), promised.last(i) + 1, result.parked::add);
     }

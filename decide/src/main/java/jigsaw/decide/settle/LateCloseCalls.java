@@ -34,6 +34,11 @@ final class LateCloseCalls {
     findings.judgeAgain(windows.within(0, findings.residentFrom() - 1));
   }
 
+  /** The same for windows whose facts are at hand in this decision. */
+  void watchAtHand(RangeSet windows) {
+    watched.addAll(windows);
+  }
+
   /**
    * A piece that is stamped in the next window may have happened in this one, the last settled. As
    * with an agent's own clock, the next stands in. Only if it cannot is the Clear marked.

@@ -205,7 +205,9 @@ final class OpenWindows {
       ProvedRun proof = violations.at(window);
       if (proof != null) {
         Verdict.Subject about = subject(window, Math.min(to, nextChange(window)));
-        records.add(Verdict.violation(about, Evidence.INCOMPLETE, proof.events(), List.of()));
+        records.add(
+            violations.marked(
+                window, Verdict.violation(about, Evidence.INCOMPLETE, proof.events(), List.of())));
       }
     }
     return records;
@@ -227,9 +229,14 @@ final class OpenWindows {
         boolean blocked = !missing.isEmpty();
         missing.addAll(coverage.knownLosses(rule, place, last));
         missing.addAll(lostAt(last, proof, gaps));
+        if (blocked && rule.spec().isShortfall()) {
+          // It is close only for want of what the blockers have yet to show.
+          missing.removeIf(gap -> gap.cause() == Missing.Cause.TOO_CLOSE);
+        }
         out.accept(
             proof != null
-                ? Verdict.violation(about, Evidence.INCOMPLETE, proof.events(), missing)
+                ? violations.marked(
+                    from, Verdict.violation(about, Evidence.INCOMPLETE, proof.events(), missing))
                 : blocked
                     ? Verdict.unknown(
                         about, Evidence.INCOMPLETE, missing, atRisk(about, missing, gaps))

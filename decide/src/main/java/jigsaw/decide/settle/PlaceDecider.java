@@ -2,6 +2,7 @@ package jigsaw.decide.settle;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
@@ -66,6 +67,7 @@ public final class PlaceDecider {
   private final Settlement settlement;
   private final Doubts doubts;
   private final SettledPromises promises;
+  private final @Nullable Shortfalls shortfalls;
 
   PlaceDecider(
       Rulebook rulebook,
@@ -116,6 +118,11 @@ public final class PlaceDecider {
             pager,
             settlement,
             questions);
+    shortfalls =
+        rule.spec().isShortfall()
+            ? new Shortfalls(
+                rule, place, coverage, findings, lost, doubted, settlement, violations, doubts)
+            : null;
   }
 
   /** Goes by a later version of the mission. It takes nothing back. */
@@ -129,6 +136,9 @@ public final class PlaceDecider {
     open.follow(next);
     settlement.follow(rule);
     doubts.follow(next);
+    if (shortfalls != null) {
+      shortfalls.follow(rule);
+    }
   }
 
   /**
@@ -223,6 +233,16 @@ public final class PlaceDecider {
         && window <= mission.lastWindow();
   }
 
+  /** Whether the windows before {@code limit} need no decision. */
+  public boolean staysUnbroken(long limit) {
+    return shortfalls == null ? findings.staysUnbroken(limit) : findings.nextUnjudged(0) >= limit;
+  }
+
+  /** Null unless the rule has a least number. */
+  public @Nullable Shortfalls shortfalls() {
+    return shortfalls;
+  }
+
   public int blockingSquad() {
     return settlement.blockingSquad();
   }
@@ -314,6 +334,9 @@ public final class PlaceDecider {
     // A contradiction with no events has yet to name its offender, so it must be found again.
     boolean violated = record.answer() == Answer.VIOLATION;
     findings.adopt(from, to, violated || (record.contradicted() && !record.events().isEmpty()));
+    if (violated && record.contradicted() && shortfalls != null) {
+      violations.contradicted().add(from, to - 1);
+    }
     if (violated) {
       violations.remove(from, to);
       violations.extend(new ProvedRun(from, to, record.events()));
@@ -349,12 +372,14 @@ public final class PlaceDecider {
     long unprovedBefore = findings.firstUnproved();
     RangeSet undecidedBefore = findings.undecided();
     List<ProvedRun> proofs =
-        findings.judge(
-            now.foreseen(),
-            readBack,
-            settlement.settledTo(),
-            now.overdue(),
-            archiveLoader::atHandTo);
+        shortfalls != null
+            ? shortfalls.prove(now, mayBeUnblocked || settlement.isBehind(), readBack, out)
+            : findings.judge(
+                now.foreseen(),
+                readBack,
+                settlement.settledTo(),
+                now.overdue(),
+                archiveLoader::atHandTo);
     if (!undecidedBefore.isEmpty()) {
       settlement.reviewOnceDecided(undecidedBefore.minus(findings.undecided()));
     }
@@ -525,10 +550,14 @@ public final class PlaceDecider {
     settlement.reviews().findDue();
   }
 
-  /** The same, and settles them anew. */
+  /**
+   * The same, and settles them anew. A shortfall must be tried first, so it waits for a decision.
+   */
   public void review(List<Verdict> out) {
     findReviews();
-    settlement.concludeReviewed(out);
+    if (shortfalls == null) {
+      settlement.concludeReviewed(out);
+    }
   }
 
   void write(ByteWriter out) {
@@ -545,6 +574,7 @@ public final class PlaceDecider {
     lost.writeRevisions(out);
     doubted.write(out);
     open.headroom().write(out);
+    Optional.ofNullable(shortfalls).ifPresent(own -> own.write(out));
   }
 
   void restore(ByteReader in, int squadCount) {
@@ -560,5 +590,6 @@ public final class PlaceDecider {
     lost.restoreRevisions(in);
     doubted.restore(in);
     open.headroom().restore(in);
+    Optional.ofNullable(shortfalls).ifPresent(own -> own.restore(in));
   }
 }

@@ -178,7 +178,7 @@ public final class PlaceDeciders {
 
   /** Whether a touched place needs no decision. Nearly all facts leave theirs so. */
   public boolean staysUnbroken(int number, WindowProgress now) {
-    return onlyLiveFacts.get(number) && toChange(number).findings().staysUnbroken(now.foreseen());
+    return onlyLiveFacts.get(number) && toChange(number).staysUnbroken(now.foreseen());
   }
 
   public void accept(Fact reported, LaterOrders laterOrders) {

@@ -1,12 +1,14 @@
 package jigsaw.decide.settle;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.rule.Rule;
+import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
@@ -142,12 +144,16 @@ final class Settlement {
     }
     if (proof != null) {
       Evidence evidence = missing.isEmpty() ? Evidence.COMPLETE : Evidence.LOST;
-      out.add(Verdict.violation(about, evidence, proof.events(), missing));
+      out.add(violations.marked(from, Verdict.violation(about, evidence, proof.events(), missing)));
       if (proof.equals(violations.at(from))
           && proof.to() <= settledTo
           && !findings.reserved().intersects(proof.from(), proof.to() - 1)) {
         violations.remove(proof);
       }
+    } else if (missing.isEmpty() && gaps.unmet().intersects(from, to - 1)) {
+      assert false : "a shortfall is neither proved nor in doubt: " + about;
+      doubted.hold(from, to, null);
+      out.add(Verdict.unknown(about, Evidence.LOST, missing, true));
     } else if (missing.isEmpty()) {
       out.add(Verdict.clear(about, false));
     } else {
@@ -240,6 +246,33 @@ final class Settlement {
       } else {
         out.add(Verdict.violation(about, Evidence.LOST, proof.events(), missing));
       }
+    }
+  }
+
+  /**
+   * Later facts have made up the number of these shortfalls. Each stays a Violation, with a mark.
+   */
+  void contradict(RangeSet windows, List<Verdict> out) {
+    RangeSet fresh = windows.minus(violations.contradicted());
+    violations.contradicted().addAll(fresh);
+    RangeSet settled = fresh.within(0, settledTo - 1);
+    reviews.due().addAll(settled.sharedWith(findings.reserved()));
+    doubted.closed().addAll(settled.sharedWith(doubted.held()));
+    RangeSet closed = settled.minus(findings.reserved()).minus(doubted.held());
+    for (long from = closed.nextPresent(0), to;
+        closed.contains(from);
+        from = closed.nextPresent(to)) {
+      to = Math.min(closed.nextAbsent(from), lost.nextChange(from));
+      List<Missing> missing = lost.at(from);
+      Evidence evidence = missing.isEmpty() ? Evidence.COMPLETE : Evidence.LOST;
+      List<EventRange> events =
+          Objects.requireNonNull(findings.state().shortfall()).eventsOf(from, to);
+      out.add(
+          Verdict.violation(open.subject(from, to), evidence, events, missing).asContradicted());
+    }
+    RangeSet unsettled = fresh.minus(settled);
+    for (int i = 0; i < unsettled.rangeCount(); i++) {
+      open.describe(unsettled.first(i), unsettled.last(i) + 1, true, out::add);
     }
   }
 

@@ -103,6 +103,36 @@ public final class Airspace {
     return Math.max(0, leastM);
   }
 
+  /** How far inside any one layer the event lies, less the errors. See {@link Narrowing#depthM}. */
+  double depthM(EventView event, AgentSpec agent, double fixM) {
+    Height height = event.height();
+    double deepestM = -FAR;
+    for (Volume volume : volumes) {
+      double levelM =
+          volume.outline == null
+              ? FAR
+              : volume.asideM(event, 0) > 0
+                  ? -FAR
+                  : volume.outline.edgeDistanceM(event.latE7(), event.lonE7()) - fixM;
+      double ceilingM = volume.band.ceilingM(Above.GROUND);
+      boolean outOfReach = ceilingM >= agent.maxHeightM() && !(height.aglM() > agent.maxHeightM());
+      double uprightM =
+          Math.min(
+              insideM(volume.band.floorM(Above.GROUND), outOfReach ? FAR : ceilingM, height.aglM()),
+              insideM(
+                  volume.band.floorM(Above.SEA), volume.band.ceilingM(Above.SEA), height.amslM()));
+      deepestM = Math.max(deepestM, Math.min(levelM, uprightM - errorM));
+    }
+    return deepestM;
+  }
+
+  private static double insideM(double floorM, double ceilingM, double heightM) {
+    if (Double.isNaN(heightM)) {
+      return Double.isInfinite(floorM) && Double.isInfinite(ceilingM) ? FAR : -FAR;
+    }
+    return Math.min(heightM - floorM, ceilingM - heightM);
+  }
+
   /** How far the heights that an event gives lie above or below the nearest layer, or 0. */
   public double outsideM(Height height) {
     return volumes.stream().mapToDouble(one -> outsideM(one.band, height)).min().orElse(0);

@@ -14,8 +14,12 @@ final class NarrowedFilter extends Filter {
   private final Filter whole;
   private final Narrowing narrowing;
 
-  NarrowedFilter(Filter whole, Narrowing narrowing) {
+  /** For a shortfall: an action that the tolerance could put outside is only beside the place. */
+  private final boolean onlyCertain;
+
+  NarrowedFilter(Filter whole, Narrowing narrowing, boolean onlyCertain) {
     super(whole.mission, whole.places);
+    this.onlyCertain = onlyCertain && !whole.mission.tolerance().isNone();
     this.whole = whole;
     this.narrowing = narrowing;
   }
@@ -44,7 +48,9 @@ final class NarrowedFilter extends Filter {
         whole.lastsThroughMs(event, timeMs + 1) > timeMs
             ? narrowing.isTagged(mission.rosterHistory(agent).loosestSince(timeMs))
             : narrowing.counts(agent, place, timeMs, timeMs, 0);
-    return counts && (airspace == null || airspace.holds(event, row, rangeM(row, event, place)));
+    return counts
+        && (airspace == null || airspace.holds(event, row, rangeM(row, event, place)))
+        && (!onlyCertain || narrowing.depthM(place, places.shape(place), event, row) >= 0);
   }
 
   @Override

@@ -3,10 +3,14 @@ package jigsaw.core.filter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import jigsaw.core.geo.Shape;
 import jigsaw.core.log.Event;
+import jigsaw.core.log.EventView;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.AgentSpec;
 import jigsaw.core.spec.HeightBand;
@@ -41,9 +45,38 @@ public final class Narrowing {
   private final int narrowedCount;
   private final boolean layered;
 
+  // A shortfall reads two kinds of agent. This narrowing lets both through, and these tell them
+  // apart.
+  private final @Nullable Narrowing counted;
+  private final @Nullable Narrowing triggers;
+
   public Narrowing(Mission mission, RuleSpec rule) {
+    this(
+        mission,
+        rule,
+        rule.tags().isEmpty()
+            ? List.of()
+            : Stream.concat(rule.tags().stream(), rule.when().stream()).toList(),
+        rule.isShortfall() ? new Narrowing(mission, rule, rule.tags(), false) : null,
+        rule.isShortfall() ? new Narrowing(mission, rule, rule.when(), true) : null,
+        true);
+  }
+
+  private Narrowing(Mission mission, RuleSpec rule, List<String> tags, boolean heedsPermits) {
+    this(mission, rule, tags, null, null, heedsPermits);
+  }
+
+  private Narrowing(
+      Mission mission,
+      RuleSpec rule,
+      List<String> tags,
+      @Nullable Narrowing counted,
+      @Nullable Narrowing triggers,
+      boolean heedsPermits) {
     this.mission = mission;
-    tags = rule.tags();
+    this.tags = tags;
+    this.counted = counted;
+    this.triggers = triggers;
     places = new Terms[rule.places().size()];
     Map<Hours, Timetable> timetables = new HashMap<>();
     int count = 0;
@@ -60,7 +93,7 @@ public final class Narrowing {
             new Terms(
                 flat ? null : new Airspace(layers, mission.tolerance()),
                 always ? null : timetables.computeIfAbsent(hours, Timetable::new),
-                place.terms().permits());
+                heedsPermits ? place.terms().permits() : List.of());
       }
     }
     narrowedCount = count;
@@ -71,7 +104,39 @@ public final class Narrowing {
    * The type's filter, less what does not count. With nothing to narrow, it is that very filter.
    */
   public Filter appliedTo(Filter filter) {
-    return narrowedCount == 0 ? filter : new NarrowedFilter(filter, this);
+    boolean onlyCertain = counted != null && !filter.reads().position();
+    return narrowedCount == 0 && !onlyCertain
+        ? filter
+        : new NarrowedFilter(filter, this, onlyCertain);
+  }
+
+  /** For a shortfall, who counts towards its number. A permit makes no difference to that. */
+  public Narrowing ofCounted() {
+    return Objects.requireNonNull(counted);
+  }
+
+  /** For a shortfall with {@code when}, who triggers it. */
+  public Narrowing ofTriggers() {
+    return Objects.requireNonNull(triggers);
+  }
+
+  /** The milliseconds of a span that lie in the place's hours. */
+  public RangeSet hours(int place, long fromMs, long throughMs) {
+    Terms terms = places[place];
+    return terms == null || terms.hours == null
+        ? RangeSet.of(fromMs, throughMs)
+        : terms.hours.within(fromMs, throughMs, Integer.MAX_VALUE);
+  }
+
+  /**
+   * For a fix that the place holds: how far its agent had to go to leave it, if the fix and the
+   * height are off by the whole tolerance. It is negative if the agent may have been outside.
+   */
+  public double depthM(int place, Shape outline, EventView fix, AgentSpec agent) {
+    double fixM = mission.tolerance().isNone() ? 0 : mission.tolerance().outerFixM();
+    double levelM = outline.edgeDistanceM(fix.latE7(), fix.lonE7()) - fixM;
+    Airspace airspace = airspace(place);
+    return airspace == null ? levelM : Math.min(levelM, airspace.depthM(fix, agent, fixM));
   }
 
   public boolean narrowsAny() {
@@ -171,12 +236,15 @@ public final class Narrowing {
     return counted;
   }
 
-  private static RangeSet openTimes(
+  private RangeSet openTimes(
       Terms terms, AgentSpec agent, long fromMs, long throughMs, int mostPeriods) {
     RangeSet open =
         terms.hours == null
             ? RangeSet.of(fromMs, throughMs)
             : terms.hours.within(fromMs, throughMs, mostPeriods);
+    if (counted != null && counted.isTagged(agent)) {
+      return open;
+    }
     for (Permit permit : terms.permits) {
       if (permit.overlaps(fromMs, throughMs + 1) && permit.covers(agent)) {
         open.remove(permit.fromMs(), permit.toMs() - 1);

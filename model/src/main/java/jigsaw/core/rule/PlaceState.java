@@ -122,6 +122,11 @@ public interface PlaceState {
     return NearMisses.NONE;
   }
 
+  /** Null unless the rule has a least number. Such a state {@linkplain #judge judges} nothing. */
+  default @Nullable Shortfall shortfall() {
+    return null;
+  }
+
   default Outlook outlook() {
     return Outlook.NONE;
   }

@@ -18,6 +18,11 @@ import jigsaw.core.verdict.EventRange;
 public interface RuleType {
   RuleSyntax syntax();
 
+  /** What a stored rule calls it. Two types may share their word in the mission file. */
+  default String name() {
+    return syntax().type();
+  }
+
   /** By key, why settings that are each sound make no rule together. */
   default Map<String, String> flaws(RuleSpec rule) {
     return Map.of();

@@ -1,6 +1,7 @@
 package jigsaw.core.rule;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.ServiceLoader;
 import jigsaw.core.bytes.MalformedException;
 import jigsaw.core.spec.RuleSpec;
@@ -18,10 +19,15 @@ public final class RuleTypes {
     return named(rule.type());
   }
 
+  /** The form of that type which has a least number, if it has one. */
+  public static Optional<RuleType> shortfallOf(String type) {
+    return ALL.stream().filter(each -> each.name().equals(type + RuleSpec.SHORTFALL)).findFirst();
+  }
+
   /** Throws {@link MalformedException} if there is no such type. */
   public static RuleType named(String type) {
     return ALL.stream()
-        .filter(each -> each.syntax().type().equals(type))
+        .filter(each -> each.name().equals(type))
         .findFirst()
         .orElseThrow(() -> new MalformedException("unknown rule type " + type));
   }

@@ -167,6 +167,11 @@ public abstract class TolerantState<S extends PlaceState> implements PlaceState,
   }
 
   @Override
+  public @Nullable Shortfall shortfall() {
+    return logged.shortfall();
+  }
+
+  @Override
   public Outlook outlook() {
     return logged.outlook();
   }

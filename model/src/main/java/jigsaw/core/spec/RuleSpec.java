@@ -1,5 +1,6 @@
 package jigsaw.core.spec;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +23,9 @@ public record RuleSpec(
     Settings settings,
     long defaultLimit) {
   public static final long NO_LIMIT = -1;
+
+  /** Ends the name of a type whose places have a least number. */
+  public static final String SHORTFALL = "-shortfall";
 
   /**
    * A rule with only the common settings. Its default limit is the one that all its places have, if
@@ -46,6 +50,24 @@ public record RuleSpec(
   /** The lookback, or 0 if it has none. */
   public long withinMs() {
     return Math.max(settings.lengthMs(Settings.WITHIN), settings.lengthMs(Settings.FOR));
+  }
+
+  public boolean isShortfall() {
+    return type.endsWith(SHORTFALL);
+  }
+
+  /**
+   * A shortfall applies only while an agent with one of these tags is inside, unless there are
+   * none.
+   */
+  public List<String> when() {
+    return settings.names(Settings.WHEN);
+  }
+
+  public RuleSpec withoutWhen() {
+    Map<String, SettingValue> rest = new HashMap<>(settings.values());
+    rest.remove(Settings.WHEN);
+    return withSettings(new Settings(rest));
   }
 
   /** The data kinds that it is about, if any. */
@@ -89,7 +111,8 @@ public record RuleSpec(
 
   /** Every tag that it names, also for a single step. */
   public List<String> namedTags() {
-    return Stream.concat(tags().stream(), steps().stream().flatMap(step -> step.tags().stream()))
+    return Stream.concat(Stream.of(tags(), when()), steps().stream().map(Step::tags))
+        .flatMap(List::stream)
         .toList();
   }
 
@@ -139,7 +162,8 @@ public record RuleSpec(
   /** The names of the place's permits whose times overlap those, or their lookback. */
   public List<String> permitsBearingOn(int place, long fromMs, long toMs) {
     List<Permit> permits = places.get(place).terms().permits();
-    return permits.isEmpty()
+    // A permitted agent still counts towards a least number.
+    return permits.isEmpty() || (isShortfall() && when().isEmpty())
         ? List.of()
         : permits.stream()
             .filter(permit -> permit.overlaps(fromMs - withinMs(), toMs))

@@ -26,6 +26,12 @@ public record Settings(Map<String, SettingValue> values) {
   /** In place of {@link #AGENTS}, the two tags that the agents of a pair must have between them. */
   public static final String BETWEEN = "between";
 
+  /** The tags of the agents whose presence makes a cell need its least number. */
+  public static final String WHEN = "when";
+
+  /** The key that states a least number in place of an upper limit. */
+  public static final String AT_LEAST = "at_least";
+
   public static final String HEIGHTS = "heights";
   public static final String DURING = "during";
 

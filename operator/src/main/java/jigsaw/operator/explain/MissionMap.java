@@ -127,7 +127,7 @@ public record MissionMap(List<Sheet> sheets) {
 
   private static ObjectNode termsOf(RuleSpec rule) {
     ObjectNode terms = Json.MAPPER.createObjectNode().put("rule", rule.name());
-    terms.put("type", rule.type()).put("within_ms", rule.withinMs());
+    terms.put("type", RuleTypes.of(rule).syntax().type()).put("within_ms", rule.withinMs());
     rule.kinds().forEach(terms.putArray("kinds")::add);
     RuleType type = RuleTypes.of(rule);
     return terms.put("words", type.describe(rule)).put("limit_key", type.syntax().limitKey());
@@ -176,7 +176,7 @@ public record MissionMap(List<Sheet> sheets) {
     addShard(spot, rule.name(), place.name(), map);
     if (place.span().open()) {
       named
-          .put("rule_type", rule.type())
+          .put("rule_type", RuleTypes.of(rule).syntax().type())
           .put("limit", place.limit())
           .put("from_ms", place.span().fromMs());
       String applies = Narrowing.inWords(rule, place);

@@ -85,7 +85,8 @@ public final class IncidentBook {
     RuleSpec spec = mission.rules().get(record.rule());
     Set<String> relieved = record.settled() ? losses.replace(record) : Set.of();
     followParked(mission, names, record, decidedMs);
-    if (record.contradicted()) {
+    // A shortfall that later evidence makes up stays a breach, and proves no Clear wrong.
+    if (record.contradicted() && !(spec.isShortfall() && record.answer() == Answer.VIOLATION)) {
       join(
           fresh
               .apply(Incident.Kind.CONTRADICTION)

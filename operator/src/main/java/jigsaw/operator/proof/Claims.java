@@ -98,18 +98,34 @@ record Claims(List<Verdict> runs) {
   }
 
   boolean anyClear() {
-    return !lastClears().isEmpty();
+    return runs.stream().anyMatch(run -> run.answer() == Answer.CLEAR);
+  }
+
+  /**
+   * Whether the run is proved by what the logs lack, and so needs those of all agents in reach.
+   * That goes for a shortfall as for a Clear.
+   */
+  static boolean restsOnAbsence(Verdict run, Mission mission) {
+    return run.answer() == Answer.CLEAR
+        || (run.rule() != Verdict.LIMITS && mission.rules().get(run.rule()).isShortfall());
+  }
+
+  boolean anyRestsOnAbsence(Mission mission) {
+    return runs.stream().anyMatch(run -> restsOnAbsence(run, mission));
   }
 
   boolean isAbout(int rule, int place) {
     return runs.stream().anyMatch(run -> run.rule() == rule && run.place() == place);
   }
 
-  /** For each version of the place, its last Clear. Reach only grows, so that needs the most. */
-  Collection<Verdict> lastClears() {
+  /**
+   * For each version of the place, its last run that rests on absence. Reach only grows, so that
+   * needs the most.
+   */
+  Collection<Verdict> lastOfAbsence(Mission mission) {
     Map<Long, Verdict> last = new TreeMap<>();
     runs.stream()
-        .filter(run -> run.answer() == Answer.CLEAR)
+        .filter(run -> restsOnAbsence(run, mission))
         .forEach(run -> last.put(HotPlaces.key(run.rule(), run.place()), run));
     return last.values();
   }

@@ -13,7 +13,6 @@ import jigsaw.core.report.Coverage;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
-import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.decide.coverage.Blocking;
 import jigsaw.files.text.Json;
@@ -42,7 +41,7 @@ final class Omissions {
     this.rulebook = rulebook;
     this.mission = rulebook.mission();
     for (Verdict run : runs) {
-      if (run.answer() == Answer.CLEAR && run.rule() != Verdict.LIMITS) {
+      if (Claims.restsOnAbsence(run, mission) && run.rule() != Verdict.LIMITS) {
         bearing
             .computeIfAbsent(new Place(run.rule(), run.place()), _ -> new RangeSet())
             .add(firstBearingOn(run), mission.windowOf(run.toMs() - 1));

@@ -40,7 +40,7 @@ final class ProofOrders {
         }
       }
     }
-    for (Verdict clear : claims.lastClears()) {
+    for (Verdict clear : claims.lastOfAbsence(rulebook.mission())) {
       for (int agent = 0; agent < mission.agents().size(); agent++) {
         if (mission.service(agent).equals(ServicePeriod.WHOLE)) {
           continue;
@@ -49,7 +49,7 @@ final class ProofOrders {
             .ifPresent(orders::add);
       }
     }
-    if (claims.anyClear()) {
+    if (claims.anyRestsOnAbsence(mission)) {
       orders.addAll(changesBehindOmissions(mission, abridged));
     }
     orders.addAll(standDownsBehind(rulebook, claims));
@@ -93,7 +93,7 @@ final class ProofOrders {
         boolean bears =
             one.fromMs() < claims.toMs()
                 && (one.untilMs() > fromMs || one.equals(standDowns.overBy(fromMs)));
-        if (bears && (ofLimits ? agent == first.place() : claims.anyClear())) {
+        if (bears && (ofLimits ? agent == first.place() : claims.anyRestsOnAbsence(mission))) {
           String times =
               one.describeStart()
                   + (one.isResumed() ? " until " + Times.format(one.untilMs()) : "");

@@ -113,6 +113,7 @@ public final class Prover {
     for (Verdict run : runs) {
       if (run.answer() == Answer.UNKNOWN
           || (run.answer() == Answer.CLEAR && !run.isAllClear())
+          || run.contradicted()
           || run.broke() == Limit.TWO_ACCOUNTS) {
         throw new RefusedException(
             "only a Clear that stands, or a Violation that signed logs show, can be proved, and not this:\n"
@@ -152,7 +153,9 @@ public final class Prover {
                   batch -> sites.in(batch).forEach(named::add),
                   _ -> {},
                   _ -> {});
-      writeLogs(claims, new Sequels(rehearsed, claims.anyClear(), note.andThen(held::add)));
+      writeLogs(
+          claims,
+          new Sequels(rehearsed, claims.anyRestsOnAbsence(mission), note.andThen(held::add)));
       excerpts.forClaims(claims, named).addTo(header);
       lines.accept(header.toString());
       held.giveTo(lines);
@@ -162,7 +165,9 @@ public final class Prover {
   private void writeLogs(Claims claims, Sequels bundle) {
     Rulebook rulebook = terms.rulebook();
     long window = terms.mission().windowOf(claims.toMs() - 1);
-    boolean anyViolation = claims.runs().stream().anyMatch(run -> run.answer() == Answer.VIOLATION);
+    boolean anyViolation =
+        claims.runs().stream().anyMatch(run -> !Claims.restsOnAbsence(run, terms.mission()));
+    boolean anyAbsence = claims.anyRestsOnAbsence(terms.mission());
     AbridgedLog.Scope scope =
         new AbridgedLog.Scope(rulebook, new Omissions(rulebook, claims.runs()), parts, window);
     abridgedEnds.clear();
@@ -172,9 +177,7 @@ public final class Prover {
                 LOGS_AT_ONCE,
                 one -> Map.entry(one.getKey(), read(scope, claims, one.getKey(), one.getValue()))))
         .forEachOrdered(
-            one ->
-                bundle.write(
-                    one.getKey(), one.getValue().linesFor(claims.anyClear(), anyViolation)));
+            one -> bundle.write(one.getKey(), one.getValue().linesFor(anyAbsence, anyViolation)));
     bundle.complete(window, (agent, through) -> sequel(rulebook, agent, through, anyViolation));
   }
 
@@ -182,7 +185,7 @@ public final class Prover {
   private static Map<Integer, RangeSet> neededAgents(Rulebook rulebook, Claims claims) {
     Map<Integer, RangeSet> needed = new TreeMap<>();
     Stream.concat(
-            claims.lastClears().stream()
+            claims.lastOfAbsence(rulebook.mission()).stream()
                 .flatMap(run -> neededSeqs(rulebook, run).keySet().stream()),
             leaversDuringClears(rulebook.mission(), claims.runs()).boxed())
         .forEach(agent -> needed.put(agent, new RangeSet()));
@@ -207,7 +210,8 @@ public final class Prover {
     for (long ahead = 0; ; ahead = 2 * ahead + 1) {
       ProvableLog log =
           new ProvableLog(scope.rulebook(), signed, agent, logs.signedLog(agent, window + ahead));
-      boolean worthRereading = claims.anyClear() && log.endsOnUnsignedBase() && ahead == 0;
+      boolean worthRereading =
+          claims.anyRestsOnAbsence(terms.mission()) && log.endsOnUnsignedBase() && ahead == 0;
       if (!worthRereading
           && log.isEnough(window, named.isEmpty() ? 0 : named.max(), window + ahead)) {
         return log;
@@ -234,7 +238,7 @@ public final class Prover {
   private static IntStream leaversDuringClears(Mission mission, List<Verdict> runs) {
     List<Verdict> clears =
         runs.stream()
-            .filter(run -> run.answer() == Answer.CLEAR && run.rule() != Verdict.LIMITS)
+            .filter(run -> Claims.restsOnAbsence(run, mission) && run.rule() != Verdict.LIMITS)
             .toList();
     return IntStream.range(0, mission.agents().size())
         .filter(
@@ -254,12 +258,13 @@ public final class Prover {
   }
 
   /**
-   * A Violation needs its own events; a Clear, every agent that the roster alone does not excuse.
+   * A Violation needs its own events; a Clear or a shortfall, every agent that the roster alone
+   * does not excuse.
    */
   static Map<Integer, Long> neededSeqs(Rulebook rulebook, Verdict verdict) {
     Map<Integer, Long> needed = new TreeMap<>();
     verdict.events().forEach(range -> needed.merge(range.agent(), range.last(), Math::max));
-    if (verdict.answer() == Answer.CLEAR) {
+    if (Claims.restsOnAbsence(verdict, rulebook.mission())) {
       Decider byRoster =
           new Decider(
               rulebook, (rule, place) -> rule == verdict.rule() && place == verdict.place());

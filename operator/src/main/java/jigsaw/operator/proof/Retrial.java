@@ -47,7 +47,7 @@ final class Retrial {
 
   private boolean tooClose;
 
-  /** The claims are of one place and one answer, in order of time. */
+  /** The claims are of one place, in order of time. */
   Retrial(Rulebook rulebook, ProofTerms terms, List<Verdict> claims) {
     this.rulebook = rulebook;
     this.mission = rulebook.mission();

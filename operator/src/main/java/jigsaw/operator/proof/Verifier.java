@@ -23,7 +23,6 @@ import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
-import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.files.text.Json;
 import jigsaw.files.trace.LogLines;
@@ -34,7 +33,8 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Checks a bundle with no cluster: every signature and digest, and then the verdicts. Violations
- * and Clears are judged apart, since only a Clear may rest on a node's signature.
+ * and Clears are judged apart, since only a Clear may rest on a node's signature. A shortfall goes
+ * with the Clears, as it too rests on absence.
  */
 public final class Verifier {
   /** The version that had one claim, under another name. */
@@ -151,13 +151,16 @@ public final class Verifier {
     }
     siteCheck = excerpt == null ? _ -> {} : excerpt.siteCheckFor(claims);
     omissions = new Omissions(rulebook, claims.runs());
-    violations = retrialOf(Answer.VIOLATION);
-    clears = retrialOf(Answer.CLEAR);
-    standing = clears == null ? null : ClearStatements.read(header, terms);
+    violations = retrialOf(false);
+    clears = retrialOf(true);
+    standing = claims.anyClear() ? ClearStatements.read(header, terms) : null;
   }
 
-  private @Nullable Retrial retrialOf(Answer answer) {
-    List<Verdict> runs = claims.runs().stream().filter(run -> run.answer() == answer).toList();
+  private @Nullable Retrial retrialOf(boolean ofAbsence) {
+    List<Verdict> runs =
+        claims.runs().stream()
+            .filter(run -> Claims.restsOnAbsence(run, terms.mission()) == ofAbsence)
+            .toList();
     return runs.isEmpty() ? null : new Retrial(rulebook, terms, runs);
   }
 

@@ -21,7 +21,9 @@ import jigsaw.core.log.RecoveredSpan;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.PlaceSpec;
 import jigsaw.core.spec.RuleSpec;
+import jigsaw.core.spec.Tolerance;
 import jigsaw.core.verdict.Answer;
+import jigsaw.core.verdict.Evidence;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.operator.proof.RoamingFlight.Faults;
 import org.junit.jupiter.api.Test;
@@ -86,6 +88,45 @@ class AbridgedProofTest {
       }
     }
     assertThat(harmless).isGreaterThan(2 * SEEDS);
+  }
+
+  @Test
+  void aShortfallIsProvedByAllLogsInReachAndByNoFewer() {
+    List<RuleSpec> rules =
+        List.of(
+            RoamingFlight.rule("occupancy-shortfall", 1, 0, List.of()),
+            RoamingFlight.rule("budget-shortfall", 40, 6000, List.of()));
+    RoamingFlight flight =
+        new RoamingFlight(
+            new Random(1),
+            WINDOWS,
+            Faults.NONE,
+            mission -> mission.withRules(rules).withTolerance(Tolerance.NONE));
+    List<Verdict> decided =
+        flight.truth.stream().filter(run -> run.answer() != Answer.UNKNOWN).toList();
+
+    assertThat(decided)
+        .extracting(run -> run.rule() + " " + run.answer())
+        .contains("0 CLEAR", "0 VIOLATION", "1 CLEAR", "1 VIOLATION");
+    for (Verdict run : decided) {
+      assertThat(prove(flight, List.of(run)).verdicts().getFirst().answer())
+          .isEqualTo(run.answer());
+    }
+    for (Verdict clear : decided.stream().filter(Verdict::isAllClear).toList()) {
+      Verdict forged = Verdict.violation(clear.subject(), Evidence.COMPLETE, List.of(), List.of());
+      for (int agent = 0; agent < AGENTS; agent++) {
+        int leftOut = agent;
+        List<String> proof = new ArrayList<>();
+        TestWitness.writeWhole(
+            TestWitness.terms(flight.mission),
+            (one, through) ->
+                one == leftOut ? List.of() : flight.after(one, AbridgedLog.FROM_START, through),
+            WITNESS,
+            List.of(forged),
+            proof::add);
+        assertThat(verify(proof)).as("%s without agent %d", clear, agent).isEmpty();
+      }
+    }
   }
 
   @Test

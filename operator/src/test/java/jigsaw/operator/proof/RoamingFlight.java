@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import jigsaw.check.Checker;
 import jigsaw.core.log.Concerns;
@@ -55,7 +56,11 @@ final class RoamingFlight {
   private final List<NavigableMap<Long, RestlessFlight.Leg>> legs = new ArrayList<>();
 
   RoamingFlight(Random random, int windows, Faults faults) {
-    mission = mission(windows, random.nextInt(4) > 0);
+    this(random, windows, faults, UnaryOperator.identity());
+  }
+
+  RoamingFlight(Random random, int windows, Faults faults, UnaryOperator<Mission> restated) {
+    mission = restated.apply(mission(windows, random.nextInt(4) > 0));
     List<Map.Entry<Integer, Event>> trace = new ArrayList<>();
     for (int agent = 0; agent < AGENTS; agent++) {
       List<Event> events = fly(random, faults);
@@ -165,7 +170,7 @@ final class RoamingFlight {
     return tolerant ? exact.withTolerance(new Tolerance(250, 5, 3000)) : exact;
   }
 
-  private static RuleSpec rule(String type, long limit, long withinMs, List<String> kinds) {
+  static RuleSpec rule(String type, long limit, long withinMs, List<String> kinds) {
     PlaceSpec place =
         new PlaceSpec(
             "place", new GeometryFactory().toGeometry(new Envelope(1, 10_000, 1, 10_000)), limit);

@@ -30,9 +30,9 @@ import jigsaw.rules.shared.presence.StaySummary;
  * Broken when the actions in a zone within the lookback, or the time spent there, reach its budget.
  */
 public final class BudgetType implements RuleType {
-  private static final Setting.Word OF = new Setting.Word(Settings.OF, "emit");
-  private static final Setting.Fields WHERE = new Setting.Fields("where");
-  private static final Setting.Word SUM = new Setting.Word("sum", "amount");
+  static final Setting.Word OF = new Setting.Word(Settings.OF, "emit");
+  static final Setting.Fields WHERE = new Setting.Fields("where");
+  static final Setting.Word SUM = new Setting.Word("sum", "amount");
 
   @Override
   public RuleSyntax syntax() {
@@ -114,7 +114,7 @@ public final class BudgetType implements RuleType {
         + DurationText.of(rule.withinMs());
   }
 
-  private static String piecesOf(RuleSpec rule) {
+  static String piecesOf(RuleSpec rule) {
     if (sumsSeconds(rule) || isOfEmissions(rule)) {
       return sumsSeconds(rule) ? "seconds of presence" : "emissions";
     }
@@ -132,7 +132,7 @@ public final class BudgetType implements RuleType {
         : "the values of '" + SUM.in(rule) + "' in " + events;
   }
 
-  private static boolean sumsSeconds(RuleSpec rule) {
+  static boolean sumsSeconds(RuleSpec rule) {
     return SUM.in(rule).equals("seconds");
   }
 

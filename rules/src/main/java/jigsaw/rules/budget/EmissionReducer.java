@@ -56,7 +56,8 @@ final class EmissionReducer implements Reducer {
     this.rule = rule;
     this.filter = rule.filter();
     this.squad = squad;
-    this.byOutline = !rule.narrowing().narrowsAny() && filter.fields().isEmpty();
+    this.byOutline =
+        !rule.narrowing().narrowsAny() && filter.fields().isEmpty() && !rule.spec().isShortfall();
     this.sink = sink;
     this.near =
         IntStream.range(0, rule.places().count()).noneMatch(rule::hasUncertainPieces)

@@ -3,6 +3,7 @@ package jigsaw.rules.budget;
 import java.util.function.LongBinaryOperator;
 import jigsaw.core.rule.Amounts;
 import jigsaw.core.rule.Rule;
+import jigsaw.rules.shared.PlaceHome;
 
 /**
  * A squad's share of a zone's room. A second's total grows with every frame for two seconds, so the
@@ -24,9 +25,8 @@ final class SquadLeeway {
 
   private SquadLeeway() {}
 
-  /** Another region's demand for totals does not cross the border. */
   static boolean appliesTo(Rule rule, int zone) {
-    return rule.withinMs() >= LEAST_LOOKBACK_MS && !rule.mission().isForeign(rule.index(), zone);
+    return rule.withinMs() >= LEAST_LOOKBACK_MS && PlaceHome.of(rule, zone).sendsDemands();
   }
 
   /**

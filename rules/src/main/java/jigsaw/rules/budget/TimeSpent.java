@@ -7,6 +7,7 @@ import jigsaw.core.rule.Bound;
 import jigsaw.core.rule.PlaceState;
 import jigsaw.rules.shared.presence.Headcount;
 import jigsaw.rules.shared.presence.StayMeasure;
+import jigsaw.rules.shared.shortfall.DemandedTimes;
 
 /**
  * Adds up agents' time in a zone, to the millisecond, over each lookback that ends on a whole
@@ -33,6 +34,14 @@ record TimeSpent(long withinMs, WarnShare warn) implements StayMeasure {
       endMs += stepMs;
     }
     return broken;
+  }
+
+  @Override
+  public RangeSet shortfalls(Collection<RangeSet> inside, Bound bound, RangeSet demanded) {
+    RangeSet judged = DemandedTimes.lastSecondsOfLookbacks(demanded, withinMs);
+    return judged.isEmpty()
+        ? judged
+        : judged.minus(breaches(inside, bound, judged.first(0), judged.max() + 1));
   }
 
   @Override

@@ -25,7 +25,7 @@ import jigsaw.core.verdict.Missing;
  * lookback that is longer, at each end, by the clock error. That is rounded up to whole seconds,
  * but for what has an {@link Inset}.
  */
-final class TolerantZone extends TolerantState<ZoneState> {
+sealed class TolerantZone extends TolerantState<ZoneState> permits ShortZone {
 
   /** Added to the stored count of emitters if insets follow them. */
   private static final long HAS_INSETS = 1L << 32;
@@ -39,7 +39,7 @@ final class TolerantZone extends TolerantState<ZoneState> {
   /** By {@link Emitter#key}, and so in time order. */
   private final NavigableMap<Long, Emitter> emitters = new TreeMap<>();
 
-  private final ZoneInsets insets = new ZoneInsets(logged);
+  final ZoneInsets insets = new ZoneInsets(logged);
 
   TolerantZone(Rule rule, int zone) {
     super(rule, new ZoneState(rule, zone), new ZoneState(rule, zone));
@@ -168,7 +168,7 @@ final class TolerantZone extends TolerantState<ZoneState> {
     return sum(from, to, unplaced) >= rule.bound(zone).breaksAt();
   }
 
-  private long sum(long from, long to, List<UnplacedPiece> unplaced) {
+  final long sum(long from, long to, List<UnplacedPiece> unplaced) {
     long sum = Amounts.plus(logged.sum(from, to), near.sum(from, to));
     sum = Amounts.plus(sum, near.movedInto(from, to));
     for (UnplacedPiece one : unplaced) {
@@ -180,7 +180,7 @@ final class TolerantZone extends TolerantState<ZoneState> {
   }
 
   /** The first second after that one with which a total can rise. */
-  private long nextSecond(long after, List<UnplacedPiece> unplaced) {
+  final long nextSecond(long after, List<UnplacedPiece> unplaced) {
     long next = Math.min(logged.nextSecond(after), near.nextSecond(after));
     for (UnplacedPiece one : unplaced) {
       if (one.fromMs() / 1000 > after) {
@@ -190,7 +190,7 @@ final class TolerantZone extends TolerantState<ZoneState> {
     return next;
   }
 
-  private List<Missing> piecesIn(long from, long to, List<UnplacedPiece> unplaced) {
+  final List<Missing> piecesIn(long from, long to, List<UnplacedPiece> unplaced) {
     NavigableMap<Long, Emitter> named = during(from, to);
     if (named.isEmpty()) {
       // The emissions are all small, and one of them stands for its window.

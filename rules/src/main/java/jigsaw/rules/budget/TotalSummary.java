@@ -70,12 +70,12 @@ record TotalSummary(Rule rule, WarnShare warn) implements Summary {
   }
 
   /** With no inset a total is moved by whole seconds, which is further than agents' clocks need. */
-  private long spareMs() {
+  long spareMs() {
     Tolerance tolerance = rule.mission().tolerance();
     return 1000 * tolerance.clockSeconds() - tolerance.clockMs();
   }
 
-  private static List<Fact> withoutInset(Fact fact) {
+  static List<Fact> withoutInset(Fact fact) {
     return fact instanceof SquadTotal total && !total.inset().isNone()
         ? List.of(total.with(Inset.NONE))
         : List.of();

@@ -7,16 +7,27 @@ import jigsaw.core.rule.PlaceState;
 import jigsaw.rules.shared.presence.Headcount;
 import jigsaw.rules.shared.presence.StayMeasure;
 
-/** Finds where a cell has held too many agents, whoever they were, for so long without a break. */
+/**
+ * Finds where a cell has held too many or too few agents, whoever they were, for so long without a
+ * break.
+ */
 record Dwell(long forMs) implements StayMeasure {
   @Override
   public RangeSet breaches(Collection<RangeSet> inside, Bound bound, long fromMs, long toMs) {
-    RangeSet crowded = new Headcount(inside).above(bound.most());
+    return lasting(new Headcount(inside).above(bound.most())).within(fromMs, toMs - 1);
+  }
+
+  @Override
+  public RangeSet shortfalls(Collection<RangeSet> inside, Bound bound, RangeSet demanded) {
+    return lasting(demanded.minus(new Headcount(inside).above(bound.most())));
+  }
+
+  private RangeSet lasting(RangeSet times) {
     RangeSet broken = new RangeSet();
-    for (int i = 0; i < crowded.rangeCount(); i++) {
-      broken.add(crowded.first(i) + forMs, crowded.last(i));
+    for (int i = 0; i < times.rangeCount(); i++) {
+      broken.add(times.first(i) + forMs, times.last(i));
     }
-    return broken.within(fromMs, toMs - 1);
+    return broken;
   }
 
   @Override

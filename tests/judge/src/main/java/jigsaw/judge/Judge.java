@@ -96,7 +96,9 @@ public final class Judge {
    * events itself.
    */
   private Stream<Verdict.Subject> explainedBy(Verdict verdict) {
-    return verdict.contradicted() && (needsUnawaited(verdict) || sumsUpAnOffender(verdict))
+    return verdict.answer() == Answer.CLEAR
+            && verdict.contradicted()
+            && (needsUnawaited(verdict) || sumsUpAnOffender(verdict))
         ? Stream.of(verdict.subject())
         : verdict.contradicts().stream();
   }
@@ -155,7 +157,19 @@ public final class Judge {
       }
     }
     @Nullable Verdict[] finals = subject.byWindow(readings.finals);
-    new OutcomeCheck(subject).check(finals, broken, explained);
+    if (mission.rules().get(key.rule()).isShortfall()) {
+      ShortfallCheck shortfall = new ShortfallCheck(subject);
+      shortfall.checkRecords(readings.firstSeenMs());
+      shortfall.checkFinals(finals, broken);
+      new OutcomeCheck(subject).check(finals, broken, shortfall.owed(broken), explained);
+      // Only the windows that were proved have a wait.
+      broken = new BitSet();
+      for (int i = 0; i < finals.length; i++) {
+        broken.set(i, Case.answerOf(finals[i]) == Answer.VIOLATION);
+      }
+    } else {
+      new OutcomeCheck(subject).check(finals, broken, explained);
+    }
     for (Verdict verdict : finals) {
       answers.merge(Case.answerOf(verdict), 1L, Long::sum);
     }

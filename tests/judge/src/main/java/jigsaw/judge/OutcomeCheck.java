@@ -51,10 +51,20 @@ final class OutcomeCheck {
                     first,
                     first + finals.length - 1,
                     subject.latest().heldAt(Arrivals.IN_THE_END));
+    check(finals, broken, owed, explained);
+  }
+
+  /** {@code owed} has the windows that any monitor must have proved. */
+  void check(@Nullable Verdict[] finals, BitSet broken, BitSet owed, BitSet explained) {
+    long first = subject.firstWindow();
+    boolean isShortfall = subject.oracle().rule(subject.rule()).spec().isShortfall();
     for (int i = 0; i < finals.length; i++) {
       Verdict verdict = finals[i];
       long window = first + i;
-      boolean contradicted = verdict != null && verdict.contradicted();
+      boolean contradicted =
+          verdict != null
+              && verdict.contradicted()
+              && !(isShortfall && verdict.answer() == Answer.VIOLATION);
       if (contradicted != explained.get(i) || (contradicted && !broken.get(i))) {
         subject.report(
             Fault.WRONG_CONTRADICTION,

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.judge.oracle.Arrivals;
@@ -85,6 +86,10 @@ final class RecordCheck {
   private void checkViolation(Verdict verdict, long from, int[] offsets, long atMs) {
     long through = from + offsets.length - 1;
     BitSet proved = proves(from, through, Delegates.named(oracle.trace(), verdict.events()));
+    if (oracle.rule(subject.rule()).spec().isShortfall()) {
+      checkTriggers(verdict, from, proved, offsets.length, atMs);
+      return;
+    }
     BitSet provable = proves(from, through, subject.earliest().heldAt(atMs));
     for (int i = 0; i < offsets.length; i++) {
       if (!broken.get(offsets[i]) && !provable.get(i)) {
@@ -94,6 +99,16 @@ final class RecordCheck {
       } else if (!provable.get(i) || atMs < oracle.mission().startOf(from + i)) {
         subject.report(Fault.EARLY_VIOLATION, from + i, "seen at " + atMs + ": " + verdict);
       }
+    }
+  }
+
+  /** More evidence can undo a shortfall, so {@link ShortfallCheck} asks whether it was one. */
+  private void checkTriggers(Verdict verdict, long from, BitSet proved, int windows, long atMs) {
+    boolean madeUp = verdict.answer() == Answer.VIOLATION && verdict.contradicted();
+    if (!madeUp && proved.nextClearBit(0) < windows) {
+      subject.report(Fault.UNPROVED_VIOLATION, from + proved.nextClearBit(0), verdict.toString());
+    } else if (atMs < oracle.mission().startOf(from + windows - 1)) {
+      subject.report(Fault.EARLY_VIOLATION, from, "seen at " + atMs + ": " + verdict);
     }
   }
 

@@ -11,8 +11,10 @@ import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Missing;
 import jigsaw.judge.oracle.Arrivals;
 import jigsaw.judge.oracle.OracleBlockers;
+import jigsaw.judge.oracle.OracleShortfall;
 import jigsaw.judge.oracle.Pieces;
 import jigsaw.judge.oracle.Seals;
+import org.jspecify.annotations.Nullable;
 
 /** Times one rule and place's verdicts against an ideal monitor, and checks promise 4. */
 final class Stopwatch {
@@ -20,6 +22,7 @@ final class Stopwatch {
   private final Mission mission;
   private final Pieces pieces;
   private final OracleBlockers blockers;
+  private final @Nullable OracleShortfall shortfall;
   private final List<Timing.Wait> waits = new ArrayList<>();
 
   Stopwatch(Case subject) {
@@ -27,6 +30,10 @@ final class Stopwatch {
     mission = subject.oracle().mission();
     pieces = subject.oracle().pieces(subject.rule());
     blockers = subject.oracle().blockers(subject.rule());
+    shortfall =
+        mission.rules().get(subject.rule()).isShortfall()
+            ? new OracleShortfall(subject.oracle(), subject.rule(), subject.place())
+            : null;
   }
 
   Timing measure(List<Run.Seen> feed, BitSet broken) {
@@ -173,14 +180,19 @@ final class Stopwatch {
   }
 
   private boolean followsJam(long window, Seals seals, long atMs) {
-    return pieces
-        .contributors(subject.place(), window)
+    // A shortfall's pieces include the markers of all that could have been there.
+    return (shortfall != null
+            ? blockers.awaitedAfterRounding(subject.place(), window, seals, atMs - 1)
+            : pieces.contributors(subject.place(), window))
         .anyMatch(agent -> seals.arrivals().returnsAt(agent, atMs));
   }
 
   private long firstProofMs(long window, Seals seals) {
+    OracleShortfall shortfall = this.shortfall;
     LongPredicate proved =
-        atMs -> pieces.broken(subject.place(), window, window, seals.heldAt(atMs)).get(0);
+        shortfall != null
+            ? atMs -> shortfall.mustBeProved(window, seals, atMs)
+            : atMs -> pieces.broken(subject.place(), window, window, seals.heldAt(atMs)).get(0);
     long tooSoonMs = mission.startOf(window);
     // Most broken windows carry on a breach, and one weighing settles those.
     if (proved.test(tooSoonMs)) {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
@@ -107,6 +108,7 @@ final class ChangedMissionCheck {
       return;
     }
     if (verdict.contradicted() != explained
+        && !isMadeUp(cell, verdict)
         && !(verdict.contradicted() && marks.needsNoOffender(verdict))) {
       stage
           .invariantChecker()
@@ -132,7 +134,10 @@ final class ChangedMissionCheck {
               cell,
               verdict);
     }
-    if (verdict.answer() == Answer.UNKNOWN && isBrokenByWhatIsStored(cell, verdict)) {
+    // Whatever an Unknown shortfall names counts towards the number.
+    if (verdict.answer() == Answer.UNKNOWN
+        && (!isShortfall(cell) || verdict.missing().isEmpty())
+        && isBrokenByWhatIsStored(cell, verdict)) {
       stage
           .invariantChecker()
           .broken(Invariant.VIOLATION_IS_PROMPT, "missed: %s in %s", cell, verdict);
@@ -142,6 +147,23 @@ final class ChangedMissionCheck {
           .invariantChecker()
           .note("added place ends " + verdict.answer().name().toLowerCase(Locale.ROOT), cell);
     }
+  }
+
+  private boolean isShortfall(Cell cell) {
+    return mission.rules().get(cell.rule()).isShortfall();
+  }
+
+  /** Whether it is a shortfall with a mark, and the logs have something that it did not await. */
+  private boolean isMadeUp(Cell cell, Verdict verdict) {
+    return isShortfall(cell)
+        && verdict.answer() == Answer.VIOLATION
+        && verdict.contradicted()
+        && (truth.referenceAt(cell.window()).oracle().hasLateRecords()
+            || IntStream.range(0, mission.agents().size())
+                .anyMatch(
+                    agent ->
+                        truth.keptLimitsUntilMs(agent) != Mission.NO_END
+                            || mission.service(agent).isEverExcused()));
   }
 
   /** A reader who keeps each window's latest record ends with the final verdicts. */
@@ -188,7 +210,9 @@ final class ChangedMissionCheck {
       stage
           .invariantChecker()
           .broken(Invariant.VERDICT_IS_FINAL, "%s was not in force: %s", cell, verdict);
-    } else if (verdict.answer() == Answer.VIOLATION && !truth.wasProvable(cell)) {
+    } else if (verdict.answer() == Answer.VIOLATION
+        && !truth.wasProvable(cell)
+        && !isMadeUp(cell, last)) {
       stage.invariantChecker().broken(Invariant.VIOLATION_IS_PROVED, "%s in %s", cell, verdict);
     } else if (verdict.answer() == Answer.CLEAR && isFalse(cell, last)) {
       stage.invariantChecker().broken(Invariant.CLEAR_IS_COMPLETE, "%s in %s", cell, verdict);
@@ -207,6 +231,7 @@ final class ChangedMissionCheck {
     return truth.isBroken(cell, Reference::oracle, Held.EVERYTHING)
         && (truth.isBroken(cell, Reference::oracle, honest)
             || !(last.contradicted()
+                || (isShortfall(cell) && !last.isAllClear())
                 || (lacksExpired(last) && !isBrokenByWhatIsStored(cell, last))
                 || isBrokenOnlyInAWipedSpoolBeyondLimits(cell)));
   }

@@ -72,7 +72,7 @@ final class ChangedTruth {
 
   boolean isOfPresence(int index) {
     RuleSpec rule = mission.rules().get(index);
-    return rule.type().matches("occupancy|separation")
+    return rule.type().matches("occupancy.*|separation")
         || new SettingValue.Word("seconds").equals(rule.settings().values().get("sum"));
   }
 

@@ -124,7 +124,7 @@ final class RandomChange {
         rule.withinMs()
             + (rule.withinMs() > 0 && random.nextInt(4) == 0 ? 1000L * random.nextInt(1, 9) : 0);
     RuleSpec next = rule.withPlaces(places).withDefaultLimit(RuleSpec.sharedLimit(places));
-    return withinMs == rule.withinMs() || rule.type().equals("occupancy")
+    return withinMs == rule.withinMs() || rule.type().startsWith("occupancy")
         ? next
         : next.with(Settings.WITHIN, new SettingValue.Length(withinMs));
   }

@@ -62,6 +62,10 @@ final class RegionsCheck {
                 homeOf(agent).region().equals(region)
                     && oracle.breaches(agent).stream().allMatch(breach -> breach.seq() > seq));
     for (int rule = 0; rule < mission.rules().size(); rule++) {
+      if (mission.rules().get(rule).isShortfall()) {
+        // The agents beyond the cut count towards its number.
+        continue;
+      }
       for (int place = 0; place < mission.rules().get(rule).places().size(); place++) {
         BitSet owed =
             oracle.pieces(rule).broken(place, mission.firstWindow(), mission.lastWindow(), own);

@@ -101,7 +101,11 @@ final class ReportOrder {
       if (sealed.test(logged) && event.timeMs() >= stage.mission().countsFromMs(agent)) {
         for (Rule rule : rulebook.rules()) {
           OracleRule stated = oracle.rule(rule.index());
-          long amount = stated.spec().steps().isEmpty() ? stated.leastAmount(event) : 0;
+          // Under a tolerance, a shortfall's totals hold only what is well inside.
+          boolean hasTotals =
+              stated.spec().steps().isEmpty()
+                  && (!stated.spec().isShortfall() || stage.mission().tolerance().isNone());
+          long amount = hasTotals ? stated.leastAmount(event) : 0;
           for (int zone : amount > 0 ? rule.places().holding(event) : Places.NONE) {
             if (stage.setup().placement().shardOf(rule.index(), zone) == sender.shard
                 && stated.terms().counts(agent, zone, event.timeMs())

@@ -66,6 +66,9 @@ record Setup(
   /** From this seed on, they are sequence rules. */
   static final long SEQUENCE_FROM_SEED = 24_000_000_000L;
 
+  /** From this seed on, they have a least number. */
+  static final long SHORTFALL_FROM_SEED = 25_000_000_000L;
+
   /** In these seeds, a mission that changes also has agents stood down, carried and resumed. */
   static final long STANDING_DOWN_FROM_SEED = 7_000_000_000L;
 
@@ -118,7 +121,9 @@ record Setup(
       ranged =
           seed < SEQUENCE_FROM_SEED
               ? RandomTerms.withSeparation(ranged, random)
-              : RandomTerms.withSequences(ranged, random);
+              : seed < SHORTFALL_FROM_SEED
+                  ? RandomTerms.withSequences(ranged, random)
+                  : RandomTerms.withLeastNumbers(ranged, random);
     }
     Trace deeds = RandomLog.trace(ranged, random, random.nextInt(6) > 0, random.nextInt(1, 6));
     return with(ranged, deeds, placement).handingIn(seed).shipping(seed);

@@ -187,7 +187,8 @@ class SimulationTest {
             new Sweep(RegionRun::run, Setup.OTHER_FORMS_FROM_SEED, 6, 3),
             new Sweep(ChangeRun::run, Setup.OTHER_FORMS_FROM_SEED, 4, 3),
             new Sweep(RegionRun::run, Setup.SEPARATION_FROM_SEED, 2, 3),
-            new Sweep(ChangeRun::run, Setup.SEQUENCE_FROM_SEED, 2, 3))) {
+            new Sweep(ChangeRun::run, Setup.SEQUENCE_FROM_SEED, 2, 3),
+            new Sweep(ChangeRun::run, Setup.SHORTFALL_FROM_SEED, 2, 3))) {
       sweep.run(2);
       assertThat(sweep.failures()).isEmpty();
     }

@@ -73,6 +73,10 @@ final class MissionReader {
   private final YamlSection top;
   private final Map<String, YamlSection> ruleOfKind = new LinkedHashMap<>();
   private final Map<String, YamlSection> ruleOfTag = new LinkedHashMap<>();
+
+  /** The key under which that rule names the tag. */
+  private final Map<String, String> keyOfTag = new HashMap<>();
+
   private final Set<String> ruleNames = new HashSet<>();
   private final Map<String, YamlSection> sectionOfRule = new HashMap<>();
   private final Predicate<RuleSpec> isNew;
@@ -169,15 +173,40 @@ final class MissionReader {
       }
     }
     throw new IllegalArgumentException(
-        Spelling.unknown("rule type", type, RULE_TYPES.stream().map(RuleSyntax::type).toList()));
+        Spelling.unknown(
+            "rule type", type, RULE_TYPES.stream().map(RuleSyntax::type).distinct().toList()));
   }
 
   private Optional<RuleSpec> rule(YamlSection rule, long windowMs, PlacesReader places) {
-    RuleSyntax syntax = rule.optional("type", MissionReader::syntaxOf, AREAS);
-    boolean typed = RULE_TYPES.contains(syntax);
+    RuleSyntax usual = rule.optional("type", MissionReader::syntaxOf, AREAS);
+    boolean typed = RULE_TYPES.contains(usual);
+    Optional<RuleType> shortfall =
+        RuleTypes.shortfallOf(usual.type())
+            .filter(
+                _ ->
+                    rule.mentions(Settings.AT_LEAST)
+                        || (rule.mentions(Settings.WHEN) && !rule.mentions(usual.limitKey())));
+    RuleSyntax syntax = shortfall.map(RuleType::syntax).orElse(usual);
+    if (shortfall.isPresent() && rule.mentions(usual.limitKey())) {
+      rule.error(
+          Settings.AT_LEAST,
+          "a rule takes 'at_least' or '%s'; to have both, write two rules"
+              .formatted(usual.limitKey()));
+      return Optional.empty();
+    }
+    if (usual.type().equals("occupancy") && shortfall.isEmpty() && rule.mentions(Settings.WHEN)) {
+      rule.error(Settings.WHEN, "'when' goes with 'at_least', and not with 'at_most'");
+      return Optional.empty();
+    }
     if (typed) {
+      // So that a slip in spelling it gets a suggestion.
+      Stream<String> least =
+          RuleTypes.shortfallOf(usual.type()).map(_ -> Settings.AT_LEAST).stream();
       rule.allowOnly(
-          Stream.concat(syntax.keys().stream(), PlaceChoices.KEYS.stream()).distinct().toList(),
+          Stream.of(syntax.keys().stream(), PlaceChoices.KEYS.stream(), least)
+              .flatMap(keys -> keys)
+              .distinct()
+              .toList(),
           syntax.type() + " rule key");
     } else {
       rule.allowOnly(
@@ -224,7 +253,12 @@ final class MissionReader {
     }
     RuleSpec spec =
         new RuleSpec(
-            name, syntax.type(), scope, rulePlaces, settings, syntax.hasLimit() ? limit : 0);
+            name,
+            shortfall.map(RuleType::name).orElse(syntax.type()),
+            scope,
+            rulePlaces,
+            settings,
+            syntax.hasLimit() ? limit : 0);
     Map<String, String> flaws = RuleTypes.of(spec).flaws(spec);
     flaws.forEach((key, cause) -> rule.error(key, key + ": " + cause));
     sectionOfRule.put(name, rule);
@@ -340,7 +374,7 @@ final class MissionReader {
   }
 
   /** Reads a list of kinds or tags, and notes which rule first names each. */
-  private static List<String> names(
+  private List<String> names(
       YamlSection rule, String key, String what, Map<String, YamlSection> ruleOf) {
     List<String> names = rule.scalars(key, MissionReader::word);
     if (rule.isEmptyList(key)) {
@@ -349,7 +383,11 @@ final class MissionReader {
     if (Unicode.composed(names).size() < names.size()) {
       rule.error(key, key + ": a " + what + " is listed twice");
     }
-    names.forEach(name -> ruleOf.putIfAbsent(Unicode.composed(name), rule));
+    for (String name : names.stream().map(Unicode::composed).toList()) {
+      if (ruleOf.putIfAbsent(name, rule) == null && what.equals("tag")) {
+        keyOfTag.put(name, key);
+      }
+    }
     return names;
   }
 
@@ -369,14 +407,14 @@ final class MissionReader {
     ruleOf.forEach(
         (name, rule) -> {
           String meant = carried.contains(name) ? null : Spelling.misspelt(name, spare);
+          String stated = key.equals(Settings.AGENTS) ? keyOfTag.getOrDefault(name, key) : key;
           String nobody = "no agent carries the %s '%s'".formatted(what, name);
           if (meant != null) {
             blamed.add(meant);
-            rule.error(
-                keyIn(rule, key), nobody + "; did you mean '" + meant + "', as in the roster?");
+            rule.error(stated, nobody + "; did you mean '" + meant + "', as in the roster?");
           } else if (!carried.contains(name)) {
             rule.note(
-                keyIn(rule, key),
+                stated,
                 nobody
                     + (key.equals(Settings.KINDS) && !rule.mentions("any")
                         ? ", so agents within their limits cannot break this rule"
@@ -405,18 +443,13 @@ final class MissionReader {
     ruleOfTag.forEach(
         (tag, rule) -> {
           if (names.contains(Spelling.plain(tag)) && !carried.contains(tag)) {
-            String key = keyIn(rule, Settings.AGENTS);
+            String key = keyOfTag.getOrDefault(tag, Settings.AGENTS);
             rule.error(
                 key,
                 "'%s' takes tags, and '%s' is the name of an agent, squad or region; add it to those agents' 'tags'"
                     .formatted(key, tag));
           }
         });
-  }
-
-  /** The key under which the rule has what is usually under that one. */
-  private static String keyIn(YamlSection rule, String usual) {
-    return !rule.mentions(usual) && rule.mentions(Settings.BETWEEN) ? Settings.BETWEEN : usual;
   }
 
   private static SettingValue.Fields fields(JsonNode json) {

@@ -84,7 +84,7 @@ final class MissionWriter {
   private void writeRule(RuleSpec rule, ObjectNode json) throws IOException {
     RuleSyntax syntax = RuleTypes.of(rule).syntax();
     json.put("name", rule.name())
-        .put("type", rule.type())
+        .put("type", syntax.type())
         .put(
             "places",
             save(

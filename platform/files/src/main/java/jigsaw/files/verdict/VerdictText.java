@@ -201,7 +201,9 @@ public final class VerdictText {
           : "it includes a Clear that later evidence has contradicted";
     }
     if (verdict.contradicted() && verdict.answer() == Answer.VIOLATION) {
-      return "a Violation, which its region had shown as Clear before it was taken over";
+      return verdict.rule() >= 0 && mission.rules().get(verdict.rule()).isShortfall()
+          ? "a shortfall, but evidence that came after it may make up the number"
+          : "a Violation, which its region had shown as Clear before it was taken over";
     }
     if (verdict.contradicted()) {
       return verdict.events().isEmpty()

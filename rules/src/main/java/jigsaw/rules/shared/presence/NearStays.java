@@ -80,7 +80,7 @@ final class NearStays {
       long movingMs =
           !isOff(event)
               ? Math.min(nextMs - event.timeMs(), tolerance.silenceMs())
-              : last ? 0 : nextMs - departureMs(event, events.get(i + 1), metresPerMs);
+              : last ? 0 : nextMs - departureMs(rule, event, events.get(i + 1), metresPerMs);
       longestMs = Math.max(longestMs, movingMs);
     }
     if (south > north) {
@@ -97,12 +97,12 @@ final class NearStays {
     }
   }
 
-  private static boolean isOff(EventView event) {
+  static boolean isOff(EventView event) {
     return event.type() == EventType.OFF && event.hasFix();
   }
 
   /** An agent that is off stays for as long as it can and still be where it comes back. */
-  private long departureMs(EventView off, EventView next, double metresPerMs) {
+  static long departureMs(Rule rule, EventView off, EventView next, double metresPerMs) {
     if (!next.hasFix() || metresPerMs == 0) {
       return next.timeMs();
     }
@@ -194,7 +194,7 @@ final class NearStays {
       double leavesMs = to.hasFix() ? (double) (toMs + clockMs) - toLagMs : FAR;
       if (isOff(from)) {
         addTail(from, fromLagMs, toMs);
-        long departureMs = departureMs(from, to, metresPerMs);
+        long departureMs = departureMs(rule, from, to, metresPerMs);
         add(
             Math.max((double) boundMs, (double) (departureMs - clockMs) + fromLagMs),
             Math.min((double) toMs, leavesMs),

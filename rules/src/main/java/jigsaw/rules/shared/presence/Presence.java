@@ -38,7 +38,7 @@ record Presence(int rule, int place, int agent, List<Stay> stays, int changeNumb
         : laterOrders.mission().rosterHistory(agent).rowAt(outdatedMs - 1).untilMs();
   }
 
-  private Presence with(List<Stay> others) {
+  Presence with(List<Stay> others) {
     return new Presence(rule, place, agent, others, changeNumber);
   }
 

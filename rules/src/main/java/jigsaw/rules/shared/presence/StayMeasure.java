@@ -13,6 +13,12 @@ public interface StayMeasure {
   /** The instants at which the bound is broken, from {@code fromMs} up to {@code toMs}. */
   RangeSet breaches(Collection<RangeSet> inside, Bound bound, long fromMs, long toMs);
 
+  /**
+   * The instants at which the bound is not reached, though all the presence that they rest on lies
+   * in the demanded times.
+   */
+  RangeSet shortfalls(Collection<RangeSet> inside, Bound bound, RangeSet demanded);
+
   /** The start of the presence on which a breach at that instant rests. */
   long restsFromMs(long brokenMs);
 

@@ -35,6 +35,9 @@ final class StayTrack implements Track {
   /** Such a track, where there is no tolerance and so no path to find them by. */
   private final @Nullable StayTrack unsure;
 
+  /** Only a shortfall needs to know when the agent cannot have been outside. */
+  private final @Nullable SureStays sure;
+
   /** The cells that it has been well inside, and could have been in, since the last flush. */
   private int[] heldCells = Places.NONE;
 
@@ -63,6 +66,12 @@ final class StayTrack implements Track {
     this.sink = sink;
     this.locator = new Locator(rule.places());
     RosterHistory rosterHistory = rule.mission().rosterHistory(agent);
+    this.sure =
+        rule.spec().isShortfall()
+                && !rule.mission().tolerance().isNone()
+                && rule.narrowing().ofCounted().isTagged(rosterHistory.loosestSince(0))
+            ? new SureStays(rule, agent, sink)
+            : null;
     this.amendedMs = rosterHistory.amendedMs();
     this.metresPerMs = rosterHistory.latest().maxSpeedMps() / 1000;
   }
@@ -210,7 +219,7 @@ final class StayTrack implements Track {
     return cells;
   }
 
-  private static boolean leadsInto(EventView first, DecodedRun run) {
+  static boolean leadsInto(EventView first, DecodedRun run) {
     return first.isRoutine() && run.first().isRoutine() && first.timeMs() <= run.first().timeMs();
   }
 
@@ -285,6 +294,9 @@ final class StayTrack implements Track {
       @Nullable DecodedRun run,
       @Nullable EventView after,
       boolean opens) {
+    if (sure != null) {
+      sure.moved(before, run, after, opens);
+    }
     if (run != null
         && after == null
         && !opens
@@ -323,6 +335,9 @@ final class StayTrack implements Track {
 
   @Override
   public void flush() {
+    if (sure != null) {
+      sure.flush();
+    }
     for (int cell : heldCells) {
       Stay stay = new Stay(heldFromMs, heldToMs, heldFirstSeq, heldLastSeq, false);
       sink.fact(new Near(Presence.of(rule, cell, agent, List.of(stay))));
@@ -332,6 +347,9 @@ final class StayTrack implements Track {
 
   @Override
   public void movedOn(Event last, long untilMs, boolean opens) {
+    if (sure != null) {
+      sure.movedOn(last, untilMs, opens);
+    }
     if (last.isRoutine() && last.timeMs() >= amendedMs) {
       Tolerance tolerance = rule.mission().tolerance();
       long movingMs = Math.clamp(untilMs - last.timeMs(), 0, tolerance.silenceMs());

@@ -101,6 +101,9 @@ public final class Closeness {
 
   /** The same for only some of the agents, and for each only up to a time. */
   public boolean surely(int place, long window, IntPredicate counted, IntToLongFunction untilMs) {
+    if (rule.spec().isShortfall()) {
+      return false;
+    }
     int offset = (int) (window - mission.firstWindow());
     IntPredicate awaited =
         agent ->
@@ -161,7 +164,13 @@ public final class Closeness {
 
   /** The agents that a monitor may name as too close; none if the window must not be so. */
   public IntStream suspects(int place, long window) {
-    if (!windowsOf(place).possibly.get((int) (window - mission.firstWindow()))) {
+    if (rule.spec().isShortfall() && rule.type() == OracleRule.Type.OCCUPANCY) {
+      Pieces pieces = oracle.pieces(oracle.indexOf(rule));
+      return IntStream.concat(
+          around(place, window).mapToInt(Leeway::agent), pieces.contributors(place, window));
+    }
+    if (!rule.spec().isShortfall()
+        && !windowsOf(place).possibly.get((int) (window - mission.firstWindow()))) {
       return IntStream.empty();
     }
     // A run of windows may be named by the pieces of its first.
@@ -186,6 +195,11 @@ public final class Closeness {
                             span.fromMs() < mission.endOf(window)
                                 && span.toMs() > mission.startOf(window) - rule.stayLookbackMs()
                                 && held.event(one.agent(), span.key())));
+  }
+
+  /** Those that may bear on the window. {@link OracleShortfall} weighs them for a least number. */
+  Stream<Leeway> around(int place, long window) {
+    return during(place, window, 0);
   }
 
   private Stream<Leeway> during(int place, long window, long earlierMs) {

@@ -54,7 +54,10 @@ public final class OracleRule {
     type =
         sum.equals("seconds") || isSeparation()
             ? Type.OCCUPANCY
-            : sequence != null ? Type.BUDGET : Type.valueOf(spec.type().toUpperCase(Locale.ROOT));
+            : sequence != null
+                ? Type.BUDGET
+                : Type.valueOf(
+                    spec.type().replace(RuleSpec.SHORTFALL, "").toUpperCase(Locale.ROOT));
     shapes = spec.places().stream().map(place -> new OracleShape(place.shape())).toList();
     for (int place = 0; place < shapes.size(); place++) {
       placesByName.put(Unicode.composed(spec.places().get(place).name()), place);

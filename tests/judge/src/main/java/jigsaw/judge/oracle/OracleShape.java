@@ -67,10 +67,13 @@ public final class OracleShape {
 
   /** The shape's nearest point, found on a plane that is true to scale at the given one. */
   public Coordinate nearest(long latE7, long lonE7) {
+    return holds(latE7, lonE7)
+        ? new Coordinate((double) lonE7, (double) latE7)
+        : nearestEdge(latE7, lonE7);
+  }
+
+  private Coordinate nearestEdge(long latE7, long lonE7) {
     Coordinate best = new Coordinate((double) lonE7, (double) latE7);
-    if (holds(latE7, lonE7)) {
-      return best;
-    }
     Spot from = Spot.at(best.y, best.x);
     double eastScale =
         from.metresTo(Spot.at(best.y, best.x + 1000))
@@ -102,7 +105,14 @@ public final class OracleShape {
   }
 
   public double metresFrom(long latE7, long lonE7) {
-    Coordinate nearest = nearest(latE7, lonE7);
+    return metresTo(nearest(latE7, lonE7), latE7, lonE7);
+  }
+
+  double metresFromEdge(long latE7, long lonE7) {
+    return metresTo(nearestEdge(latE7, lonE7), latE7, lonE7);
+  }
+
+  private static double metresTo(Coordinate nearest, long latE7, long lonE7) {
     return Spot.at((double) latE7, (double) lonE7).metresTo(Spot.at(nearest.y, nearest.x));
   }
 

@@ -38,17 +38,80 @@ public final class OracleTerms {
 
   private final Map<Integer, BitSet> aboveCeiling = new ConcurrentHashMap<>();
 
+  /** For a shortfall: those that count towards its number, and those that trigger it. */
+  private final List<OracleTerms> roles;
+
+  private final List<String> tags;
+  private final boolean heedsPermits;
+
   OracleTerms(Trace trace, RuleSpec spec) {
+    this(
+        trace,
+        spec,
+        spec.tags(),
+        true,
+        spec.isShortfall()
+            ? List.of(
+                new OracleTerms(trace, spec, spec.tags(), false, List.of()),
+                new OracleTerms(trace, spec, spec.when(), true, List.of()))
+            : List.of());
+  }
+
+  private OracleTerms(
+      Trace trace,
+      RuleSpec spec,
+      List<String> tags,
+      boolean heedsPermits,
+      List<OracleTerms> roles) {
+    this.tags = tags;
+    this.heedsPermits = heedsPermits;
+    this.roles = roles;
     this.trace = trace;
     this.spec = spec;
     narrowed = new boolean[spec.places().size()];
     for (int place = 0; place < narrowed.length; place++) {
       narrowed[place] =
-          !spec.tags().isEmpty()
+          !tags.isEmpty()
               || isLayered(place)
               || !permits(place).isEmpty()
               || !hours(place).periods().isEmpty();
     }
+  }
+
+  public OracleTerms ofCounted() {
+    return roles.getFirst();
+  }
+
+  public OracleTerms ofTriggers() {
+    return roles.getLast();
+  }
+
+  public boolean isInHours(int place, long timeMs) {
+    return hours(place).periods().isEmpty()
+        || calendar(place).stream().anyMatch(on -> on.fromMs <= timeMs && timeMs < on.toMs);
+  }
+
+  /** The place's hours, as far as they lie in {@code [fromMs, toMs)}. */
+  List<WeightedSpans.Span> hoursIn(int place, long fromMs, long toMs) {
+    return (hours(place).periods().isEmpty() ? List.of(new Stretch(fromMs, toMs)) : calendar(place))
+        .stream()
+            .map(
+                on ->
+                    new WeightedSpans.Span(
+                        Math.max(fromMs, on.fromMs), Math.min(toMs, on.toMs), 0, 1))
+            .filter(on -> on.fromMs() < on.toMs())
+            .toList();
+  }
+
+  /**
+   * Whether the place has at most one layer, which holds the event if its heights are that much
+   * off.
+   */
+  boolean holdsInOneLayer(int agent, int place, Event event, double offM) {
+    return !isLayered(place)
+        || (layers(place).size() == 1
+            && holds(agent, place, event, 0)
+            && tries(1e9, place, event, 0, offM).allMatch(held -> held));
   }
 
   boolean narrows(int place) {
@@ -64,10 +127,13 @@ public final class OracleTerms {
     if (!narrowed[place]) {
       return true;
     }
+    if (!roles.isEmpty()) {
+      return ofCounted().counts(agent, place, timeMs)
+          || (!spec.when().isEmpty() && ofTriggers().counts(agent, place, timeMs));
+    }
     AgentSpec row = trace.rowAt(agent, timeMs);
-    return (spec.tags().isEmpty() || row.tags().stream().anyMatch(spec.tags()::contains))
-        && (hours(place).periods().isEmpty()
-            || calendar(place).stream().anyMatch(on -> on.fromMs <= timeMs && timeMs < on.toMs))
+    return (tags.isEmpty() || row.tags().stream().anyMatch(tags::contains))
+        && isInHours(place, timeMs)
         && permits(place).stream()
             .filter(permit -> permit.fromMs() <= timeMs && timeMs < permit.toMs())
             .noneMatch(
@@ -249,6 +315,6 @@ public final class OracleTerms {
   }
 
   private List<Permit> permits(int place) {
-    return spec.places().get(place).terms().permits();
+    return heedsPermits ? spec.places().get(place).terms().permits() : List.of();
   }
 }

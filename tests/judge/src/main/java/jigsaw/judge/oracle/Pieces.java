@@ -63,6 +63,15 @@ public final class Pieces {
       return pairs.broken(place, fromWindow, throughWindow, held);
     }
     BitSet windows = new BitSet();
+    if (rule.spec().isShortfall()) {
+      for (long window = fromWindow; window <= throughWindow; window++) {
+        List<WeightedSpans.Span> spans = spans(place, window, held);
+        windows.set(
+            (int) (window - fromWindow),
+            new LeastNumber(mission, rule, place).isShort(window, spans, spans));
+      }
+      return windows;
+    }
     for (WeightedSpans.Span span : breaches(place, fromWindow, throughWindow, held)) {
       long first = Math.max(fromWindow, mission.windowOf(span.fromMs()));
       long last = Math.min(throughWindow, mission.windowOf(span.toMs() - 1));
@@ -87,6 +96,10 @@ public final class Pieces {
             .filter(visit -> !visit.late && held.event(visit.agent, visit.lastSeq))
             .filter(visit -> promisesMore(visit, window, held, promised))
             .toList();
+    if (rule.spec().isShortfall()) {
+      // Other promises count towards the number, so the log need not fall short without this one.
+      return offs.stream().mapToInt(Visit::agent).distinct();
+    }
     boolean needed =
         !offs.isEmpty()
             && broken(place, window, window, promised).get(0)
@@ -103,17 +116,25 @@ public final class Pieces {
                     < Math.min(mission.endOf(window), stayedUntilMs(visit, off, promised)));
   }
 
+  /** The held pieces that bear on the window. */
+  List<WeightedSpans.Span> spans(int place, long window, Held held) {
+    return tallyOf(place, window, window, held).spans();
+  }
+
   private List<WeightedSpans.Span> breaches(
       int place, long fromWindow, long throughWindow, Held held) {
+    return rule.broken(
+        tallyOf(place, fromWindow, throughWindow, held), place, mission.endOf(throughWindow));
+  }
+
+  private WeightedSpans tallyOf(int place, long fromWindow, long throughWindow, Held held) {
     Stream<Visit> visits = near(place, fromWindow, throughWindow);
     boolean huge = visitsByPlace.getOrDefault(place, List.of()).size() > MANY_VISITS;
-    WeightedSpans tally =
-        (huge ? visits.parallel() : visits)
-            .collect(
-                WeightedSpans::new,
-                (own, visit) -> weigh(place, visit, held, own),
-                WeightedSpans::addAll);
-    return rule.broken(tally, place, mission.endOf(throughWindow));
+    return (huge ? visits.parallel() : visits)
+        .collect(
+            WeightedSpans::new,
+            (own, visit) -> weigh(place, visit, held, own),
+            WeightedSpans::addAll);
   }
 
   /** The agents with an event that could count for this place and window. */

@@ -131,6 +131,35 @@ public final class RandomTerms {
         .withEachPlace(place -> place.withLimit(0));
   }
 
+  /** The same with a least number in place of the limit of each cell and zone. */
+  public static Mission withShortfalls(Mission mission, Random random) {
+    return withLeastNumbers(random.nextBoolean() ? mission : inOtherForms(mission, random), random);
+  }
+
+  /** The same, but each rule keeps its form. */
+  public static Mission withLeastNumbers(Mission mission, Random random) {
+    return mission.withRules(
+        mission.rules().stream()
+            .map(
+                rule ->
+                    rule.type().equals("collection")
+                        ? rule
+                        : asShortfall(rule, areIn(mission), random))
+            .toList());
+  }
+
+  private static RuleSpec asShortfall(RuleSpec rule, boolean tagged, Random random) {
+    boolean triggered = tagged && rule.type().equals("occupancy") && random.nextInt(3) > 0;
+    Settings settings =
+        triggered
+            ? rule.settings().with(Settings.WHEN, new SettingValue.Kinds(tags(random)))
+            : rule.settings();
+    long divisor = rule.type().equals("occupancy") ? 2 : 8;
+    return new RuleSpec(
+            rule.name(), rule.type() + RuleSpec.SHORTFALL, rule.scope(), rule.places(), settings, 1)
+        .withEachPlace(place -> place.withLimit(1 + place.limit() / divisor));
+  }
+
   /** Whether a rule of it needs logs with sprays and fields. */
   static boolean asksAboutFields(Mission mission) {
     return mission.rules().stream()

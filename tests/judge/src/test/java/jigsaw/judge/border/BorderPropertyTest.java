@@ -137,6 +137,24 @@ class BorderPropertyTest {
         .contains("CLEAR COMPLETE", "joint 1", "joint 2");
   }
 
+  @Test
+  void onlyItsOwnerProvesAShortfall() {
+    assertThat(
+            EnginePropertyTest.forEachSeed(
+                SEEDS,
+                random -> {
+                  Mission plain = RandomMission.of(random);
+                  Mission mission = random.nextBoolean() ? plain : RandomTerms.of(plain, random);
+                  MissionSplit split =
+                      split(RandomTerms.withShortfalls(mission, random), random, Integer.MAX_VALUE);
+                  boolean honest = random.nextInt(4) > 0;
+                  return play(
+                      split, random, honest, honest && random.nextInt(3) == 0, trace -> trace);
+                }))
+        .contains("CLEAR COMPLETE", "VIOLATION COMPLETE")
+        .doesNotContain("proxy 1", "proxy 2");
+  }
+
   private static Stream<String> play(Random random, boolean honest, boolean restores) {
     return play(random, honest, restores, trace -> trace);
   }

@@ -294,21 +294,43 @@ public class EnginePropertyTest {
               Mission mission =
                   RandomTerms.withSequences(
                       narrowed ? RandomTerms.of(plain, random) : plain, random);
-              return switch (random.nextInt(5)) {
-                case 0 -> checkAndJudge(mission, random);
-                case 1 ->
-                    playAndJudge(
-                        HandIns.of(RandomLog.trace(mission, random, true), random, false), random);
-                case 2 ->
-                    playAndJudge(
-                        LateLogs.of(RandomLog.trace(mission, random, true), random), random);
-                default -> playAndJudge(mission, random, random.nextBoolean());
-              };
+              return playAnyWay(mission, random);
             });
 
     assertThat(seen)
         .contains("CLEAR LOST", "CLEAR COMPLETE", "VIOLATION COMPLETE", "UNKNOWN INCOMPLETE")
         .contains("too close 1", "too close 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void jammingProvesNoShortfallWhateverTheOrderOfArrival(boolean narrowed) {
+    Set<String> seen =
+        forEachSeed(
+            SEEDS,
+            random -> {
+              Mission plain = random.nextInt(3) > 0 ? tolerant(random) : RandomMission.of(random);
+              plain = random.nextInt(5) == 0 ? RandomMission.stoodDown(plain, random) : plain;
+              return playAnyWay(
+                  RandomTerms.withShortfalls(
+                      narrowed ? RandomTerms.of(plain, random) : plain, random),
+                  random);
+            });
+
+    assertThat(seen)
+        .contains(
+            "CLEAR COMPLETE", "VIOLATION COMPLETE", "VIOLATION INCOMPLETE", "UNKNOWN INCOMPLETE")
+        .contains("too close 1", "too close 2", "contradicted");
+  }
+
+  private static Stream<String> playAnyWay(Mission mission, Random random) {
+    return switch (random.nextInt(5)) {
+      case 0 -> checkAndJudge(mission, random);
+      case 1 ->
+          playAndJudge(HandIns.of(RandomLog.trace(mission, random, true), random, false), random);
+      case 2 -> playAndJudge(LateLogs.of(RandomLog.trace(mission, random, true), random), random);
+      default -> playAndJudge(mission, random, random.nextBoolean());
+    };
   }
 
   private static Mission tolerant(Random random) {

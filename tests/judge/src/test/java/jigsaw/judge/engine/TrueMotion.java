@@ -90,6 +90,9 @@ final class TrueMotion {
     if (judged.isSeparation()) {
       return pairShowsByMs(judged, index, timeMs);
     }
+    if (rule.isShortfall()) {
+      return shortShowsByMs(judged, index, timeMs);
+    }
     if (judged.type() == OracleRule.Type.OCCUPANCY) {
       int[] inside = insideAt(judged, index, timeMs);
       if (rule.withinMs() > 0) {
@@ -139,6 +142,54 @@ final class TrueMotion {
                     ? any
                     : rule.kinds().size());
     return broken ? pieces.stream().mapToLong(Act::stampMs).reduce(timeMs, Math::max) : 0;
+  }
+
+  /** Looking back is slow, so a rule that does is tried only at the last step of each second. */
+  private long shortShowsByMs(OracleRule judged, int place, long timeMs) {
+    RuleSpec rule = judged.spec();
+    boolean ofCell = rule.type().startsWith("occupancy");
+    long firstMs = timeMs - rule.withinMs() + (ofCell ? 0 : STEP_MS);
+    if ((rule.withinMs() > 0 && (timeMs + STEP_MS) % 1000 != 0) || firstMs < mission.startsMs()) {
+      return 0;
+    }
+    long least = rule.places().get(place).limit();
+    long byMs = timeMs;
+    long presentMs = 0;
+    for (long ms = firstMs; ms <= timeMs; ms += STEP_MS) {
+      long atMs = ms;
+      int[] inside = insideAt(judged, place, ms);
+      long heads =
+          IntStream.of(inside)
+              .filter(agent -> judged.terms().ofCounted().counts(agent, place, atMs))
+              .count();
+      long triggeredByMs =
+          rule.when().isEmpty()
+              ? ms
+              : IntStream.of(inside)
+                  .filter(agent -> judged.terms().ofTriggers().counts(agent, place, atMs))
+                  .mapToLong(agent -> Math.max(atMs, returnStampMs(agent, atMs)))
+                  .min()
+                  .orElse(0);
+      if (!judged.terms().isInHours(place, ms)
+          || (ofCell && (heads >= least || triggeredByMs == 0))) {
+        return 0;
+      }
+      byMs = Math.max(byMs, triggeredByMs);
+      presentMs += heads * STEP_MS;
+    }
+    if (judged.type() == OracleRule.Type.OCCUPANCY) {
+      // The steps miss up to one of each stay's two ends.
+      return ofCell || presentMs + 20 * STEP_MS < 1000 * least ? byMs : 0;
+    }
+    long total =
+        acts.stream()
+            .filter(act -> firstMs <= act.truth.timeMs() && act.truth.timeMs() <= timeMs)
+            .filter(act -> judged.shape(place).holds(act.truth.latE7(), act.truth.lonE7()))
+            .filter(act -> judged.terms().counts(act.agent, place, act.truth.timeMs()))
+            .filter(act -> judged.terms().holds(act.agent, place, act.truth, 0))
+            .mapToLong(act -> judged.leastAmount(act.truth))
+            .sum();
+    return total < least ? timeMs : 0;
   }
 
   private long pairShowsByMs(OracleRule judged, int place, long timeMs) {

@@ -106,6 +106,19 @@ class TruthPropertyTest {
   }
 
   @Test
+  void norDoesOneOfALeastNumber() {
+    assertThat(
+            EnginePropertyTest.forEachSeed(
+                random -> {
+                  Mission mission = random.nextBoolean() ? free(random) : narrowed(random);
+                  return breachesAreNeverClear(
+                      RandomTerms.withShortfalls(mission, random), random, random.nextBoolean());
+                }))
+        .contains("budget-shortfall UNKNOWN", "budget-shortfall VIOLATION")
+        .contains("occupancy-shortfall UNKNOWN", "occupancy-shortfall VIOLATION");
+  }
+
+  @Test
   void aFleetThatKeepsWellWithinTheRulesGetsClear() {
     assertThat(EnginePropertyTest.forEachSeed(TruthPropertyTest::carefulFleet))
         .containsExactly("CLEAR");
@@ -137,6 +150,15 @@ class TruthPropertyTest {
                 EnginePropertyTest.SEEDS / 15,
                 random -> longJam(random, mission -> RandomTerms.withSequences(mission, random))))
         .contains("1 TOO_CLOSE");
+  }
+
+  @Test
+  void norDoesOneThatCouldHaveMadeUpANumber() {
+    assertThat(
+            EnginePropertyTest.forEachSeed(
+                EnginePropertyTest.SEEDS / 15,
+                random -> longJam(random, mission -> RandomTerms.withShortfalls(mission, random))))
+        .contains("1 TOO_CLOSE", "2 TOO_CLOSE");
   }
 
   /** In the first, a late record adds to a close call. The second has windows of one second. */

@@ -78,10 +78,12 @@ final class Planter {
       long atMs = workload.liveFromMs() + workload.durationMs() / 10 * 7 + random.nextLong(1000);
       plant(new Wish(BUDGET, true, atMs, Planted.Cover.OPEN), BudgetTasks.againstHugeZone(fleet));
     }
-    if (workload.preset() == Preset.SEPARATION) {
+    if (workload.preset() == Preset.SEPARATION || workload.preset() == Preset.SHORTFALL) {
+      TaskDraft.Drafter tasks =
+          workload.preset() == Preset.SEPARATION ? SeparationTasks::draft : ShortfallTasks::draft;
       // These come first, since few cells have the rule.
       spread(FURTHER, 2 * attackCount(FURTHER), fromMs, toMs, Planted.Cover.OPEN)
-          .forEach(wish -> plant(wish, SeparationTasks::draft));
+          .forEach(wish -> plant(wish, tasks));
     }
     if (workload.preset() == Preset.SEQUENCE) {
       SequenceTasks tasks = new SequenceTasks(fleet);

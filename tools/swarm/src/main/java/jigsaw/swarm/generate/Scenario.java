@@ -69,6 +69,7 @@ public final class Scenario {
         switch (workload.preset()) {
           case RULES -> new RuleForms(plain, members, all).add();
           case SEPARATION -> SeparationTasks.addRules(plain, fleet);
+          case SHORTFALL -> ShortfallTasks.addRules(plain, fleet, all);
           case SEQUENCE -> new SequenceTasks(fleet).addRule(plain);
           default -> plain;
         };

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class RuleFormsTest {
   @ParameterizedTest
-  @CsvSource({"RULES, 12", "SEPARATION, 4", "SEQUENCE, 4"})
+  @CsvSource({"RULES, 12", "SEPARATION, 4", "SEQUENCE, 4", "SHORTFALL, 5"})
   void eachFormsAttacksAreViolationsAndItsNearMissesAreNot(Preset preset, int rules) {
     Scenario scenario = new Scenario(new Workload(preset, 1, Field.START_MS, 300_000, 1000, 1));
     Mission mission = scenario.mission();

@@ -1,0 +1,2 @@
+/** What several rule types share. */
+package jigsaw.rules.shared;

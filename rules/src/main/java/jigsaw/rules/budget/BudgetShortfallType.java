@@ -19,8 +19,8 @@ public final class BudgetShortfallType extends ShortfallType {
   @Override
   public Summary summary(Rule rule) {
     return BudgetType.sumsSeconds(rule.spec())
-        ? ShortStaySummary.of(rule, new TimeSpent(rule.withinMs()))
-        : new ShortTotalSummary(new TotalSummary(rule));
+        ? ShortStaySummary.of(rule, new TimeSpent(rule.withinMs(), WarnShare.of(rule.spec())))
+        : new ShortTotalSummary(new TotalSummary(rule, WarnShare.of(rule.spec())));
   }
 
   @Override

@@ -60,6 +60,20 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Assembles the parts that serve one stripe's squads, and drives their timers. One loop owns it.
+ *
+ * <p>A frame of evidence takes these steps. An urgent one takes them at once, and the others
+ * together, in the rounds that {@link #afterPolling} ends.
+ *
+ * <ol>
+ *   <li>{@link Sessions} reads it from its agent's link, and checks it.
+ *   <li>{@link Replication} journals it, and streams it to the squad's other replicas.
+ *   <li>Once two of them have synced it, it is durable, and its session acknowledges it.
+ *   <li>If this replica is active ({@link Roles}), {@link Folds} turns it into facts and coverage.
+ *   <li>{@link Reports} sends those to the shards.
+ *   <li>{@link Checkpointer} later saves the folds, so that a restart need not read it again.
+ * </ol>
+ *
+ * <p>What a replica has missed, it finds by {@link Summaries} and fetches by {@link Repair}.
  */
 final class Stripe implements PeerChannels.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Stripe.class);

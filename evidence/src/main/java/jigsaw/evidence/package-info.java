@@ -3,7 +3,7 @@
  * splits the node's squads into stripes, and {@code Stripe} assembles the parts of each on one
  * thread.
  *
- * <p>An event passes through {@code ingest}, {@code replication} and {@code report}, in that order.
+ * <p>An event passes through {@code intake}, {@code replication} and {@code report}, in that order.
  * The packages form no cycle: {@code query}, {@code context}, {@code peer} and {@code state} lie
  * below those three.
  */

@@ -464,6 +464,7 @@ public final class ReplicationStream {
 
   /** Turns to the other partners if one is late, probes them, and leaves behind the slowest. */
   void tick() {
+    checkInvariants();
     if (buffer.start() == buffer.end() && !isAnySender(StreamSender::isPaused)) {
       return;
     }
@@ -480,6 +481,28 @@ public final class ReplicationStream {
       sender.probe(synced, nowMs);
     }
     send();
+  }
+
+  /**
+   * The buffer reuses its entries, so an answer beyond its ends would confirm some other batch. And
+   * an entry that left it unfinished would keep its agent's credit for good.
+   */
+  private void checkInvariants() {
+    long start = buffer.start();
+    long end = buffer.end();
+    boolean sound =
+        synced <= end
+            && unfinishedBytes >= 0
+            && unfinishedBytes <= buffer.bytesBetween(start, end)
+            && unfinishedUrgent <= urgentPositions.size();
+    for (StreamSender sender : senders) {
+      sound &= start <= sender.answered && sender.answered <= end;
+    }
+    if (!sound) {
+      throw new IllegalStateException(
+          "a stream of positions %d to %d, synced to %d, has %d bytes and %d urgent batches unfinished"
+              .formatted(start, end, synced, unfinishedBytes, unfinishedUrgent));
+    }
   }
 
   private boolean isTooFarBehind(StreamSender sender, long nowMs) {

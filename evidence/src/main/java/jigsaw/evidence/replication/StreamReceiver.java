@@ -297,6 +297,12 @@ final class StreamReceiver {
   }
 
   private void acknowledge() {
+    // The sender tells its agents that all before this position is on two disks.
+    if (answered < acknowledged || answered > received) {
+      throw new IllegalStateException(
+          "position %d is answered, after %d, of %d received"
+              .formatted(answered, acknowledged, received));
+    }
     acknowledged = answered;
     channels.send(
         peer,

@@ -1,22 +1,21 @@
 package jigsaw.agent;
 
-import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import jigsaw.agent.clock.SteadyClock;
 import jigsaw.agent.link.Alarm;
-import jigsaw.agent.link.SquadRoute;
+import jigsaw.agent.link.CachingListener;
 import jigsaw.agent.link.Uplink;
+import jigsaw.agent.marker.MarkerSigner;
+import jigsaw.agent.marker.MarkerTimer;
 import jigsaw.agent.mission.Member;
+import jigsaw.agent.mission.MissionUpdates;
 import jigsaw.agent.mission.RulebookCompiler.Own;
 import jigsaw.agent.news.BreachGuard;
 import jigsaw.agent.repair.Advice;
-import jigsaw.agent.spool.KeptBriefing;
-import jigsaw.agent.spool.KeptStamps;
 import jigsaw.agent.spool.LastOff;
 import jigsaw.agent.spool.SourceState;
 import jigsaw.agent.spool.SpooledLog;
@@ -27,36 +26,17 @@ import jigsaw.core.log.EventType;
 import jigsaw.core.log.Marker;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.rule.Rule;
-import jigsaw.core.rule.Rulebook;
 import jigsaw.core.rule.Urgency;
-import jigsaw.core.scope.BriefingUpdate;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.spec.RosterHistory;
 import jigsaw.core.stamp.Stamp;
 import jigsaw.summary.AgentMonitor;
-import jigsaw.wire.HistoryStamp;
-import jigsaw.wire.Placement;
-import jigsaw.wire.Timings;
 import jigsaw.wire.agent.FromAgent;
 import jigsaw.wire.agent.ToAgent;
 import org.jspecify.annotations.Nullable;
 
 /** One agent of an {@link AgentGroup}. Use it only on the group's loop. */
 public final class Agent {
-  private static final long MARKER_TURNS = 500;
-
-  /**
-   * How often to look again at a window that has ended and for which a source is not known to be
-   * complete.
-   */
-  private static final long MARKER_RETRY_MS = 50;
-
-  /** A timer this long at most notices a clock that steps. */
-  private static final long CLOCK_CHECK_MS = 2000;
-
-  /** While the cluster's time is not known, it is asked for this often. */
-  private static final long ASK_TIME_MS = 250;
-
   /** A line that is not in the log yet is synced within this. */
   private static final long STAGED_SYNC_MS = 230;
 
@@ -77,15 +57,9 @@ public final class Agent {
   private final SyncedAnswers syncedAnswers;
   private final MarkerSigner markerSigner;
   private final Redelivery redelivery;
-  private final @Nullable KeptBriefing briefing;
-  private final Alarm markerAlarm;
-
-  /** Its place in the spread of the fleet's markers, of {@link #MARKER_TURNS}. */
-  private final long markerTurn;
-
-  private final int squad;
+  private final MissionUpdates updates;
+  private final MarkerTimer markerTimer;
   private @Nullable RelayedInput relayed;
-  private boolean markerAwaitsLine;
   private boolean refusing;
   private boolean restored;
   private boolean inputEnded;
@@ -95,49 +69,18 @@ public final class Agent {
 
   private boolean updating;
   private Urgency lastUrgency = Urgency.LATER;
-
-  /** Whether its cell is near its limit, so that its marker may be what proves a crowd. */
-  private boolean inCrowd;
-
   private volatile Own known;
-
-  /** The signing thread's. It is null once a mission update could not be followed. */
-  private @Nullable Own updated;
 
   Agent(GroupParts group, SpooledLog log, Member member) {
     this.group = group;
     this.log = log;
     Mission mission = group.mission();
     name = mission.agents().get(log.agent()).name();
-    briefing =
-        group.robotClock().isRobotsOwn()
-            ? group.clusterCache().briefing(mission, log.agent())
-            : null;
-    Optional<Own> kept =
-        Optional.ofNullable(briefing)
-            .flatMap(KeptBriefing::read)
-            .map(heard -> new Own(new Rulebook(heard.mission()), heard.agent()));
-    known = kept.orElseGet(() -> new Own(group.rulebook(), log.agent()));
-    updated = known;
-    squad = group.rulebook().roster().squadOf(log.agent());
+    updates = group.updatesOf(log.agent());
+    known = updates.atStart();
     monitor = new AgentMonitor(group.rulebook(), log.agent());
     UnaryOperator<Marker> signer = marker -> member.key().sign(mission.name(), name, marker);
-    SquadRoute route =
-        new SquadRoute(
-            group.clusterCache().enrolledNodes(),
-            group
-                .placement()
-                .forAgent(group.rulebook().roster(), log.agent())
-                .squadReplicas()
-                .getFirst(),
-            member.dialer(),
-            binding ->
-                member
-                    .key()
-                    .hello(mission.name(), name, group.loop().wallMs(), binding)
-                    .knowing(group.clusterCache().stamp())
-                    .withProgressToken(group.clusterCache().progressToken()),
-            signer);
+    Answers answers = new Answers();
     uplink =
         new Uplink(
             group.loop(),
@@ -145,15 +88,10 @@ public final class Agent {
             known.rulebook(),
             log,
             group.spool().shelf(),
-            route,
+            group.routeOf(member, signer),
             group::presentMs,
-            new Answers());
-    ToAgent.Moved recalled = group.clusterCache().whereIs(squad);
-    if (recalled != null) {
-      uplink.recall(recalled);
-    }
-    uplink.recall(group.clusterCache().nodes());
-    group.clusterCache().partner().ifPresent(uplink::recall);
+            answers);
+    answers.restoreTo(uplink);
     log.unmirrored().onDropping(seq -> report(Trouble.Kind.UNMIRRORED, Trouble.ofDropping(seq)));
     keyIsUnknown =
         group.robotClock().isRobotsOwn()
@@ -169,20 +107,27 @@ public final class Agent {
             group, log, merge, recorder, advice, guard, uplink::holdBack, this::reportDamage);
     syncedAnswers = new SyncedAnswers(group.loop(), group.spool());
     stagedAlarm = new Alarm(group.loop(), this::tendStaged);
+    markerTimer =
+        new MarkerTimer(
+            group.loop(),
+            group.random(),
+            mission,
+            log,
+            group.clockMs(),
+            group.robotClock().isOfGateway(),
+            this::markEndedWindows);
     markerSigner =
         new MarkerSigner(
             group.loop(),
             group.signer(),
-            () -> inCrowd,
+            markerTimer::isInCrowd,
             log,
             signer,
-            windows -> batcher.add(windows, inCrowd));
+            windows -> batcher.add(windows, markerTimer.isInCrowd()));
     redelivery = new Redelivery(group, log, uplink, markerSigner);
-    markerAlarm = new Alarm(group.loop(), this::markEndedWindows);
-    markerTurn = group.random().nextLong(MARKER_TURNS);
     // Even one that hears of no change must sign its last window, should it stop during an off.
     log.endAt(Math.min(group.clusterCache().endsMs(), group.stopsMs()));
-    if (kept.isPresent()) {
+    if (updates.startsFromEarlierRun()) {
       adopt(false);
     }
     log.forEachHeld(event -> uplink.flag(event.seq(), monitor.observe(event)));
@@ -252,16 +197,7 @@ public final class Agent {
       // A robot often cuts its power right after an off.
       stagedAlarm.ringWithin(line.event().type() == EventType.OFF ? 0 : STAGED_SYNC_MS);
     }
-    if (markerAwaitsLine) {
-      markerAwaitsLine = false;
-      markerAlarm.ringWithin(MARKER_RETRY_MS);
-    }
-    if (!wasSure) {
-      markerAlarm.ringWithin(ASK_TIME_MS);
-    } else if (inCrowd && log.windowEndedBy(group.clockMs().getAsLong())) {
-      // The marker may prove the crowd, and may have waited for just this line.
-      markerAlarm.ringWithin(0);
-    }
+    markerTimer.afterLine(wasSure);
     return receipt;
   }
 
@@ -295,34 +231,15 @@ public final class Agent {
 
   /** Once it is settled. The receipt has the number of collects that the log lacked. */
   void recover(SensorRecord record, Consumer<Receipt> answer) {
-    if (record.untilMs() > log.floorMs()) {
-      answer.accept(
-          Receipt.refused(
-              "it goes on past the log's end, at "
-                  + Instant.ofEpochMilli(log.floorMs())
-                  + "; let the agent run first"));
-      return;
-    }
-    KeptStamps kept =
-        new KeptStamps(
-            record.firstCollectMs() - SensorRecord.slackMs(mission()),
-            record.collects().isEmpty() ? 0 : log.lastSeq());
-    Objects.requireNonNull(group.spool().shelf())
-        .read(
-            event -> {
-              kept.add(event);
-              return record.needs(event);
-            },
-            events -> {
-              try {
-                kept.requireWhole();
-                List<Event> missing = record.missingFrom(events, rows(), mission());
-                recorder.recover(missing, record.spans(), rows().latest().kinds());
-                syncedAnswers.add(Receipt.of(missing.size()), answer);
-              } catch (IllegalArgumentException e) {
-                answer.accept(Receipt.refused(String.valueOf(e.getMessage())));
-              }
-            });
+    record.compareWith(
+        log,
+        Objects.requireNonNull(group.spool().shelf()),
+        () -> known,
+        missing -> {
+          recorder.recover(missing, record.spans(), rows().latest().kinds());
+          syncedAnswers.add(Receipt.of(missing.size()), answer);
+        },
+        cause -> answer.accept(Receipt.refused(cause)));
   }
 
   /** The spool has closed or failed. */
@@ -392,9 +309,9 @@ public final class Agent {
         stagedAlarm.ringWithin(STAGED_SYNC_MS);
       }
       recorder.markEndedWindows();
-      scheduleMarker();
+      markerTimer.schedule();
     } else {
-      markerAlarm.ringWithin(ASK_TIME_MS);
+      markerTimer.awaitClusterTime();
     }
     markerSigner.sign();
   }
@@ -431,7 +348,7 @@ public final class Agent {
 
   /** Whether a hint, or a hint that may be on its way, can make its next events more urgent. */
   public boolean isHurried() {
-    return monitor.isHinted() || batcher.isEager() || inCrowd;
+    return monitor.isHinted() || batcher.isEager() || markerTimer.isInCrowd();
   }
 
   /**
@@ -481,7 +398,7 @@ public final class Agent {
   }
 
   void close() {
-    markerAlarm.stop();
+    markerTimer.stop();
     stagedAlarm.stop();
     time.close();
     if (relayed != null) {
@@ -501,27 +418,14 @@ public final class Agent {
   }
 
   private void compile(byte[] missionUpdate, boolean afresh) {
-    Own base = afresh ? new Own(group.rulebook(), log.agent()) : updated;
-    if (base == null) {
-      return;
-    }
     try {
-      Own next = group.compiler().after(base, missionUpdate, afresh);
-      updated = next;
-      if (briefing != null) {
-        // First, so that no later run refuses what this one has taken.
-        briefing.write(new BriefingUpdate.Known(next.rulebook().mission(), next.agent()));
+      Own next = updates.apply(missionUpdate, afresh);
+      if (next != null) {
+        group.loop().execute(() -> follow(next));
       }
-      group.loop().execute(() -> follow(next));
     } catch (MalformedException e) {
-      updated = null;
-      group
-          .loop()
-          .execute(
-              () ->
-                  report(
-                      Trouble.Kind.OUTDATED,
-                      "it cannot follow the mission's change: " + e.getMessage()));
+      String cause = "it cannot follow the mission's change: " + e.getMessage();
+      group.loop().execute(() -> report(Trouble.Kind.OUTDATED, cause));
     }
   }
 
@@ -535,7 +439,7 @@ public final class Agent {
     uplink.stopWithholding();
     known = next;
     adopt(true);
-    scheduleMarker();
+    markerTimer.schedule();
   }
 
   private void adopt(boolean isClustersWord) {
@@ -558,34 +462,14 @@ public final class Agent {
       uplink.flagStay(event.seq());
     }
     batcher.add(event, urgency);
-    scheduleMarkerAfterEnd();
+    markerTimer.scheduleAfterEnd();
   }
 
-  private void scheduleMarkerAfterEnd() {
-    if (log.owesMarkAfterEnd()) {
-      scheduleMarker();
+  private final class Answers extends CachingListener {
+    Answers() {
+      super(group.clusterCache(), group.rulebook().roster().squadOf(log.agent()));
     }
-  }
 
-  private void scheduleMarker() {
-    Mission mission = group.mission();
-    long nowMs = group.clockMs().getAsLong();
-    if (log.windowEndedBy(nowMs)) {
-      // A gateway may have thousands of robots that are behind, so each looks only after a line.
-      markerAwaitsLine = group.robotClock().isOfGateway();
-      markerAlarm.ringWithin(markerAwaitsLine ? CLOCK_CHECK_MS : MARKER_RETRY_MS);
-    } else if (log.nextWindow() <= log.lastWindow()) {
-      long spreadMs = Timings.markerSpreadMs(mission.agents().size(), mission.windowMs());
-      long delayMs = Timings.MARKER_LEAST_DELAY_MS + spreadMs * markerTurn / MARKER_TURNS;
-      // Under a sealed off the next marker is far away, unless an event breaks the promise.
-      long dueInMs = mission.endOf(mission.windowOf(nowMs)) + (inCrowd ? 0 : delayMs) - nowMs;
-      long previousDueInMs = dueInMs - mission.windowMs();
-      markerAlarm.ringWithin(
-          Math.min(previousDueInMs > 0 ? previousDueInMs : dueInMs, CLOCK_CHECK_MS));
-    }
-  }
-
-  private final class Answers implements Uplink.Listener {
     @Override
     public void acknowledged(EntryRanges items) {
       RangeSet events = items.events();
@@ -610,27 +494,8 @@ public final class Agent {
     @Override
     public void refused(int node, ToAgent.Refused refusal) {
       if (refusal.cause() != ToAgent.Refused.Cause.BUSY) {
-        List<Placement.Node> known = group.placement().nodes();
-        String nodeName = node < known.size() ? known.get(node).name() : "a new node";
-        report(
-            Trouble.Kind.REFUSED,
-            "%s refused the link (%s): %s".formatted(nodeName, refusal.cause(), refusal.detail()));
+        report(Trouble.Kind.REFUSED, Trouble.ofRefusal(group.placement(), node, refusal));
       }
-    }
-
-    @Override
-    public void moved(ToAgent.Moved moved) {
-      group.clusterCache().keep(squad, moved);
-    }
-
-    @Override
-    public void nodesChanged(ToAgent.Nodes nodes) {
-      group.clusterCache().keep(nodes);
-    }
-
-    @Override
-    public void partnered(ToAgent.Partner partner) {
-      group.clusterCache().keep(partner);
     }
 
     @Override
@@ -649,11 +514,6 @@ public final class Agent {
     }
 
     @Override
-    public void stamped(HistoryStamp stamp) {
-      group.clusterCache().keep(stamp);
-    }
-
-    @Override
     public void restored() {
       restored = true;
     }
@@ -661,10 +521,7 @@ public final class Agent {
     @Override
     public void gone(RangeSet events) {
       redelivery.forget(events);
-      report(
-          Trouble.Kind.GONE,
-          "the cluster lacks events %s, which the spool no longer has; stop the agent, and enrol it again"
-              .formatted(events));
+      report(Trouble.Kind.GONE, Trouble.ofLoss(events));
     }
 
     @Override
@@ -673,7 +530,7 @@ public final class Agent {
       boolean repeats = version >= FromAgent.REPEATING_VERSION && !group.robotClock().isTrusted();
       recorder.off().allowRepeats(repeats);
       log.allowMarksAfterEnd(repeats);
-      scheduleMarkerAfterEnd();
+      markerTimer.scheduleAfterEnd();
     }
 
     @Override
@@ -694,7 +551,7 @@ public final class Agent {
       if (time.heard(clusterMs, roundTripMs) && !wasSure) {
         markEndedWindows();
       } else if (!time.isSure()) {
-        markerAlarm.ringWithin(ASK_TIME_MS);
+        markerTimer.awaitClusterTime();
       }
     }
 
@@ -729,8 +586,9 @@ public final class Agent {
       } else {
         batcher.hurryUnsynced();
       }
-      boolean wasInCrowd = inCrowd;
-      inCrowd = (hint.rules() & group.rulebook().presenceRules()) != 0;
+      boolean wasInCrowd = markerTimer.isInCrowd();
+      boolean inCrowd = (hint.rules() & group.rulebook().presenceRules()) != 0;
+      markerTimer.setInCrowd(inCrowd);
       uplink.setInCrowd(inCrowd);
       if (inCrowd && !wasInCrowd) {
         markEndedWindows();

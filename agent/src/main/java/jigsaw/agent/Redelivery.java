@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import jigsaw.agent.link.Alarm;
 import jigsaw.agent.link.Uplink;
+import jigsaw.agent.marker.MarkerSigner;
 import jigsaw.agent.spool.Shelf;
 import jigsaw.agent.spool.SpooledLog;
 import jigsaw.core.log.EntryRanges;

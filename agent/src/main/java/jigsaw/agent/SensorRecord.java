@@ -9,9 +9,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import jigsaw.agent.clock.RobotClock;
+import jigsaw.agent.mission.RulebookCompiler.Own;
 import jigsaw.agent.repair.Alignment;
+import jigsaw.agent.spool.KeptStamps;
+import jigsaw.agent.spool.Shelf;
+import jigsaw.agent.spool.SpooledLog;
 import jigsaw.core.geo.Geo;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.EventType;
@@ -188,5 +194,42 @@ public record SensorRecord(List<Event> collects, List<RecoveredSpan> spans, bool
 
   private static double metres(Event one, Event other) {
     return Geo.distanceM(one.latE7(), one.lonE7(), other.latE7(), other.lonE7());
+  }
+
+  /**
+   * Reads the log's past, and then gives the record's collects that it lacks, or says why the two
+   * cannot be compared. The mission may change while it is read.
+   */
+  void compareWith(
+      SpooledLog log,
+      Shelf shelf,
+      Supplier<Own> known,
+      Consumer<List<Event>> missing,
+      Consumer<String> refused) {
+    if (untilMs() > log.floorMs()) {
+      refused.accept(
+          "it goes on past the log's end, at "
+              + Instant.ofEpochMilli(log.floorMs())
+              + "; let the agent run first");
+      return;
+    }
+    KeptStamps kept =
+        new KeptStamps(
+            firstCollectMs() - slackMs(known.get().rulebook().mission()),
+            collects().isEmpty() ? 0 : log.lastSeq());
+    shelf.read(
+        event -> {
+          kept.add(event);
+          return needs(event);
+        },
+        events -> {
+          try {
+            kept.requireWhole();
+            Own now = known.get();
+            missing.accept(missingFrom(events, now.rows(), now.rulebook().mission()));
+          } catch (IllegalArgumentException e) {
+            refused.accept(String.valueOf(e.getMessage()));
+          }
+        });
   }
 }

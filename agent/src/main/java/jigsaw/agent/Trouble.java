@@ -1,6 +1,8 @@
 package jigsaw.agent;
 
 import jigsaw.core.log.EntryRanges;
+import jigsaw.core.log.RangeSet;
+import jigsaw.wire.Placement;
 import jigsaw.wire.agent.ToAgent;
 
 /**
@@ -35,6 +37,17 @@ public record Trouble(Kind kind, int agent, String message) {
 
   static final String OF_DAMAGE =
       "some lines that waited in the spool cannot be read, so all until now is blind";
+
+  static String ofLoss(RangeSet events) {
+    return "the cluster lacks events %s, which the spool no longer has; stop the agent, and enrol it again"
+        .formatted(events);
+  }
+
+  static String ofRefusal(Placement placement, int node, ToAgent.Refused refusal) {
+    String name =
+        node < placement.nodes().size() ? placement.nodes().get(node).name() : "a new node";
+    return "%s refused the link (%s): %s".formatted(name, refusal.cause(), refusal.detail());
+  }
 
   static String ofRejection(ToAgent.Reject.Cause cause, EntryRanges items) {
     String reason =

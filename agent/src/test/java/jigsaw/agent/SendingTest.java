@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import jigsaw.agent.FakeSquad.Arrival;
+import jigsaw.agent.marker.MarkerSigner;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.spec.Roster;

@@ -1,4 +1,4 @@
-package jigsaw.agent;
+package jigsaw.agent.marker;
 
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -14,7 +14,7 @@ import jigsaw.core.log.ReportedActions;
  * Signs an agent's markers on the group's signing thread, where they cannot delay its events. That
  * thread gives way to all others, so a marker that may prove a crowd is signed on the loop.
  */
-final class MarkerSigner {
+public final class MarkerSigner {
   /** One agent's backlog of markers must not keep the others' from their turn. */
   private static final int MARKERS_PER_TURN = 32;
 
@@ -28,7 +28,7 @@ final class MarkerSigner {
   private boolean busy;
 
   /** Tells {@code signed}, on the loop, each set of windows whose markers it has signed. */
-  MarkerSigner(
+  public MarkerSigner(
       Executor loop,
       Executor worker,
       BooleanSupplier inCrowd,
@@ -43,18 +43,18 @@ final class MarkerSigner {
     this.signed = signed;
   }
 
-  boolean hasWork() {
+  public boolean hasWork() {
     return busy || log.markers().higherKey(takenThroughWindow) != null;
   }
 
   /** The log's last marker, which has that window, is unacknowledged again. */
-  void signAgain(long window) {
+  public void signAgain(long window) {
     takenThroughWindow = Math.min(takenThroughWindow, window - 1);
     sign();
   }
 
   /** Signs all the log's markers that are not signed yet. */
-  void sign() {
+  public void sign() {
     if (busy || !hasWork()) {
       return;
     }

@@ -21,7 +21,7 @@ final class FollowedGround {
   private static final int MARGIN_SECONDS = 3;
 
   /** It hears in time of those that it could reach in so many more, in case it is jammed. */
-  private static final int FAR_SECONDS = 60;
+  private static final int FAR_SECONDS = 30;
 
   private static final int LEAST_NEAR_M = 50;
   private static final int WHOLE_EARTH_M = 21_000_000;

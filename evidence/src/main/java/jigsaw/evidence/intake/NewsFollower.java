@@ -27,10 +27,11 @@ final class NewsFollower implements NewsCopy.Follower {
   /** It follows so many places at most, the nearest. Only an agent with no fix asks for more. */
   private static final int MOST_PLACES = 1024;
 
-  /** One write has the news of so many near places at most, and of so many far ones. */
+  /** One write has the news of so many near places at most. */
   private static final int MOST_NEAR_FRAMES = 64;
 
-  private static final int MOST_FAR_FRAMES = 2;
+  /** An acknowledgement takes along the first of so many far places that has news. */
+  private static final int FAR_TURNS = 8;
 
   /** Asking needs no credit, so a request that comes sooner than this after another must wait. */
   private static final long LEAST_MS_BETWEEN_SEARCHES = 200;
@@ -43,8 +44,10 @@ final class NewsFollower implements NewsCopy.Follower {
   private final AckSender acknowledgements;
   private FromAgent.Follow asked = FromAgent.Follow.NOTHING;
 
+  private boolean searchIsDue;
+
   /** What the places were chosen for. */
-  private FromAgent.Follow served = FromAgent.Follow.NOTHING;
+  private int servedEdition;
 
   private int servedChangeNumber;
   private long nextSearchMs = Long.MIN_VALUE;
@@ -68,6 +71,7 @@ final class NewsFollower implements NewsCopy.Follower {
   void follow(FromAgent.Follow request) {
     copy.countFollowers(Integer.signum(request.edition()) - Integer.signum(asked.edition()));
     asked = request;
+    searchIsDue = true;
     if (request.edition() == 0) {
       setPlaces(List.of(), 0);
     } else {
@@ -76,38 +80,40 @@ final class NewsFollower implements NewsCopy.Follower {
   }
 
   @Override
-  public void onNews(boolean urgent) {
-    if (urgent) {
-      tell();
-    } else {
-      acknowledgements.hold(session);
+  public void tellNow() {
+    // A send may close the link, which then follows nothing.
+    int left = MOST_NEAR_FRAMES;
+    for (int i = 0; i < nearCount && left > 0; i++) {
+      left -= tellOf(i) ? 1 : 0;
+    }
+    if (left == 0) {
+      tellSoon();
     }
   }
 
-  /** Sends what the agent lacks, or a part of that. */
+  @Override
+  public void tellSoon() {
+    acknowledgements.hold(session);
+  }
+
+  /** Sends what the agent lacks of the near places, and of the far ones whose turn it is. */
   void tell() {
     if (asked.edition() == 0) {
       return;
     }
-    if (servedChangeNumber != copy.changeNumber() || !served.equals(asked)) {
+    if (servedChangeNumber != copy.changeNumber() || searchIsDue) {
       if (stripe.nowMs() < nextSearchMs) {
-        acknowledgements.hold(session);
+        tellSoon();
       } else {
         search();
       }
     }
-    // A send may close the link, which then follows nothing.
-    int nearLeft = MOST_NEAR_FRAMES;
-    for (int i = 0; i < nearCount && nearLeft > 0; i++) {
-      nearLeft -= tellOf(i) ? 1 : 0;
-    }
-    int farLeft = MOST_FAR_FRAMES;
-    for (int i = nearCount; i < places.size() && farLeft > 0; i++) {
+    tellNow();
+    for (int turn = 0; turn < Math.min(FAR_TURNS, places.size() - nearCount); turn++) {
       nextFar = (nextFar + 1) % (places.size() - nearCount);
-      farLeft -= tellOf(nearCount + nextFar) ? 1 : 0;
-    }
-    if (nearLeft == 0) {
-      acknowledgements.hold(session);
+      if (tellOf(nearCount + nextFar)) {
+        break;
+      }
     }
   }
 
@@ -147,7 +153,7 @@ final class NewsFollower implements NewsCopy.Follower {
     }
     found.sort(Comparator.comparingDouble(Candidate::distanceM));
     List<Candidate> nearest = found.subList(0, Math.min(found.size(), MOST_PLACES));
-    if (served.edition() != asked.edition()) {
+    if (servedEdition != asked.edition()) {
       Arrays.fill(told, 0);
     }
     servedChangeNumber = copy.changeNumber();
@@ -162,7 +168,8 @@ final class NewsFollower implements NewsCopy.Follower {
       toldOf.put(places.get(i), told[i]);
     }
     places.subList(0, nearCount).forEach(place -> place.near.remove(this));
-    served = asked;
+    servedEdition = asked.edition();
+    searchIsDue = false;
     places = next;
     nearCount = nextNearCount;
     told = places.stream().mapToLong(place -> toldOf.getOrDefault(place, 0L)).toArray();

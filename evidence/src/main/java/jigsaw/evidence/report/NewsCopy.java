@@ -25,8 +25,11 @@ public final class NewsCopy {
 
   /** One of the stripe's links. */
   public interface Follower {
-    /** A place that it is near has news. */
-    void onNews(boolean urgent);
+    /** A place that it is near has urgent news. */
+    void tellNow();
+
+    /** A place that it is near has news that can wait for an acknowledgement. */
+    void tellSoon();
   }
 
   /** One place's news, and the followers that are near it. */
@@ -110,14 +113,17 @@ public final class NewsCopy {
       beginAgain(subscription);
     }
     subscription.messages = message.number();
-    Map<Follower, Boolean> urgentFor = new LinkedHashMap<>();
+    // A follower hears once of all that is urgent, and may close its link as it does.
+    Set<Follower> hurried = new LinkedHashSet<>();
     for (NewsUpdate update : message.updates()) {
       Place place = add(update);
-      if (place != null) {
-        place.near.forEach(one -> urgentFor.merge(one, update.urgent(), Boolean::logicalOr));
+      if (place != null && update.urgent()) {
+        hurried.addAll(place.near);
+      } else if (place != null) {
+        place.near.forEach(Follower::tellSoon);
       }
     }
-    urgentFor.forEach(Follower::onNews);
+    hurried.forEach(Follower::tellNow);
   }
 
   /** Returns the place, if that is news to it. */

@@ -73,7 +73,13 @@ public final class PlaceNews {
 
   /** Whether merging it into the other would add anything. */
   public boolean exceeds(PlaceNews other) {
-    return IntStream.range(0, size).anyMatch(i -> values[i] > other.get(keys[i]));
+    // What is new is mostly at the end.
+    for (int i = size - 1; i >= 0; i--) {
+      if (values[i] > other.get(keys[i])) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A copy of the items that have been merged since that version. */
@@ -100,7 +106,8 @@ public final class PlaceNews {
   }
 
   private boolean raise(long key, long value, long newVersion) {
-    int at = Arrays.binarySearch(keys, 0, size, key);
+    boolean appends = size == 0 || key > keys[size - 1];
+    int at = appends ? -size - 1 : Arrays.binarySearch(keys, 0, size, key);
     if (value <= (at < 0 ? ABSENT : values[at])) {
       return false;
     }

@@ -19,7 +19,9 @@ record TotalPrecheck(Rule rule) implements Precheck {
   /** An agent may have to wait this long for routine news. */
   private static final long ROUTINE_MS = 3000;
 
-  /** A gain is urgent from such a part of the budget on, or of what is left of it. */
+  private static final int STEADY_PERIODS = 3;
+
+  /** A gain is urgent if it exceeds the usual by such a part of the budget, or of what is left. */
   private static final int PARTS_OF_BUDGET = 100;
 
   private static final int PARTS_OF_ROOM = 16;
@@ -65,9 +67,20 @@ record TotalPrecheck(Rule rule) implements Precheck {
       gain = Amounts.plus(gain, Math.max(0, latest.valueAt(i) - told.get(latest.keyAt(i))));
     }
     long room = budget - usedAt(nowMs, told);
-    return gain >= Math.min(budget / PARTS_OF_BUDGET, room / PARTS_OF_ROOM)
-        ? Urgency.NOW
-        : Urgency.SOON;
+    long usual = Amounts.times(steadyRate(told, nowMs), ROUTINE_MS / 1000);
+    long notable = Math.min(budget / PARTS_OF_BUDGET, room / PARTS_OF_ROOM);
+    return gain - notable >= usual || room - usual <= gain ? Urgency.NOW : Urgency.SOON;
+  }
+
+  /** What the zone has lately gained in a second, leaving out a burst or two. */
+  private long steadyRate(PlaceNews news, long nowMs) {
+    long length = periodSeconds();
+    long lastWhole = (nowMs - ROUTINE_MS) / 1000 / length - 1;
+    long least = Long.MAX_VALUE;
+    for (long period = lastWhole; period > lastWhole - STEADY_PERIODS; period--) {
+      least = Math.min(least, news.get(period * length));
+    }
+    return least / length;
   }
 
   private long usedAt(long timeMs, PlaceNews news) {

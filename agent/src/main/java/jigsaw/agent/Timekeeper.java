@@ -170,6 +170,7 @@ final class Timekeeper {
     boolean losesTime = !isSure() && !line.isHangUp() && firstLines.losesTime(timed);
     if (line.isSignOfLife() && (line.recordsFirst() || recordsFirst(line.source()))) {
       recordsFirst.put(line.source(), line.recordsFirst());
+      guard.expectQuestions();
     } else if (given.claims().has(SourceClaims.Flag.UNLESS_BREACH)
         && line.kind() == Line.Kind.EVENT
         && recordsFirst(line.source())) {

@@ -1,5 +1,7 @@
 package jigsaw.agent.news;
 
+import jigsaw.agent.spool.SourceState;
+
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -58,6 +60,8 @@ public final class BreachGuard {
   private int edition;
 
   private long tidiedMs;
+  private boolean isAsked;
+  private boolean hasEvents;
 
   /** {@code ask} takes the request that holds from now on, which is mostly the one before. */
   public BreachGuard(
@@ -72,11 +76,21 @@ public final class BreachGuard {
   /** Until then it holds nothing, and costs neither the agent nor the cluster anything. */
   public void start() {
     edition++;
+    isAsked |= log.staging().sources().stream().anyMatch(SourceState::recordsFirst);
     places.clear();
     former.clear();
     ground.note(log.last());
     log.forEachHeld(this::add);
     log.staging().queued().forEach(this::add);
+    review();
+  }
+
+  /**
+   * A source records first, and so may ask. Until then the guard keeps up at less cost to the
+   * cluster, about a second behind, unless no source has spoken yet.
+   */
+  public void expectQuestions() {
+    isAsked = true;
     review();
   }
 
@@ -132,6 +146,7 @@ public final class BreachGuard {
   /** Takes each of the robot's events once, before it is sent. */
   public void note(Event event) {
     if (edition != 0) {
+      hasEvents = true;
       add(event);
       review();
     }
@@ -162,7 +177,7 @@ public final class BreachGuard {
       return;
     }
     long nowMs = presentMs.getAsLong();
-    ask.accept(ground.request(edition, rulebook.mission().rosterHistory(agent).at(nowMs), nowMs));
+    ask.accept(ground.request(edition, isAsked || !hasEvents, rulebook.mission().rosterHistory(agent).at(nowMs), nowMs));
     if (Math.abs(nowMs - tidiedMs) >= TIDY_EVERY_MS) {
       tidiedMs = nowMs;
       places.forEach(

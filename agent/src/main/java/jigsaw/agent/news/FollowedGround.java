@@ -36,7 +36,7 @@ final class FollowedGround {
   }
 
   /** What to ask for now. It is the same object as before, unless that will not do. */
-  FromAgent.Follow request(int edition, AgentSpec row, long nowMs) {
+  FromAgent.Follow request(int edition, boolean prompt, AgentSpec row, long nowMs) {
     Event at = fix != null ? fix : homeOf(row);
     boolean parked =
         at.type() == EventType.OFF && (at.value() == Event.NO_UNTIL || nowMs < at.value());
@@ -50,11 +50,11 @@ final class FollowedGround {
             + unseenM
             + speedMps * MARGIN_SECONDS;
     int nearM = metres(LEAST_NEAR_M + 2 * unseenM + speedMps * NEAR_SECONDS);
-    if (edition != asked.edition()
+    if (edition != asked.edition() || prompt != asked.prompt()
         || metres(neededM) > asked.nearM()
         || 3 * nearM < asked.nearM()) {
-      int farM = metres(nearM + speedMps * FAR_SECONDS);
-      asked = new FromAgent.Follow(edition, at.latE7(), at.lonE7(), nearM, farM);
+      int farM = metres(nearM + (prompt ? speedMps * FAR_SECONDS : 0));
+      asked = new FromAgent.Follow(edition, at.latE7(), at.lonE7(), nearM, farM, prompt);
     }
     return asked;
   }

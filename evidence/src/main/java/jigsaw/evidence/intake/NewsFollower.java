@@ -36,8 +36,6 @@ final class NewsFollower implements NewsCopy.Follower {
   /** Asking needs no credit, so a request that comes sooner than this after another must wait. */
   private static final long LEAST_MS_BETWEEN_SEARCHES = 200;
 
-  private record Candidate(long key, double distanceM) {}
-
   private final StripeContext stripe;
   private final NewsCopy copy;
   private final Session session;
@@ -52,7 +50,7 @@ final class NewsFollower implements NewsCopy.Follower {
   private int servedChangeNumber;
   private long nextSearchMs = Long.MIN_VALUE;
 
-  /** The nearest first, and for each the version of its news that the agent has. */
+  /** The near ones first, and for each the version of its news that the agent has. */
   private List<NewsCopy.Place> places = List.of();
 
   private long[] told = {};
@@ -77,6 +75,11 @@ final class NewsFollower implements NewsCopy.Follower {
     } else {
       tell();
     }
+  }
+
+  @Override
+  public boolean isPrompt() {
+    return asked.prompt();
   }
 
   @Override
@@ -134,45 +137,62 @@ final class NewsFollower implements NewsCopy.Follower {
   /** An agent hears of no place outside its own range or area, wherever it says that it is. */
   private void search() {
     nextSearchMs = stripe.nowMs() + LEAST_MS_BETWEEN_SEARCHES;
+    servedChangeNumber = copy.changeNumber();
     long wallMs = stripe.loop().wallMs();
     AgentSpec row = stripe.mission().rosterHistory(session.agent.index).at(wallMs);
     AgentBound bound = AgentBound.of(row, stripe.mission(), stripe.rulebook().reach().areas());
-    List<Candidate> found = new ArrayList<>();
+    List<Long> near = new ArrayList<>();
+    List<Long> far = new ArrayList<>();
     for (Rule rule : stripe.rulebook().rules()) {
       if (rule.summary().precheck() != null && rule.concerns(row)) {
-        double rangeM = rule.rangeM(row);
-        Box around = Box.around(asked.latE7(), asked.lonE7(), asked.farM() + rangeM);
-        for (int place : rule.places().touching(around, wallMs)) {
+        double nearM = asked.nearM() + rule.rangeM(row);
+        Box farBox = Box.around(asked.latE7(), asked.lonE7(), asked.farM() + rule.rangeM(row));
+        for (int place : rule.places().touching(farBox, wallMs)) {
           Shape shape = rule.places().shape(place);
-          double distanceM = shape.distanceM(asked.latE7(), asked.lonE7()) - rangeM;
-          if (distanceM <= asked.farM() && bound.touches(rule.spec(), shape)) {
-            found.add(new Candidate(HotPlaces.key(rule.index(), place), distanceM));
+          if (!row.isBounded() || bound.touches(rule.spec(), shape)) {
+            boolean isNear =
+                shape.distanceM(asked.latE7(), asked.lonE7()) <= nearM;
+            (isNear ? near : far).add(HotPlaces.key(rule.index(), place));
           }
         }
       }
     }
-    found.sort(Comparator.comparingDouble(Candidate::distanceM));
-    List<Candidate> nearest = found.subList(0, Math.min(found.size(), MOST_PLACES));
+    if (near.size() > MOST_PLACES) {
+      near = nearestOf(near);
+    }
+    int count = near.size();
+    near.addAll(far.subList(0, Math.min(far.size(), MOST_PLACES - count)));
     if (servedEdition != asked.edition()) {
       Arrays.fill(told, 0);
     }
-    servedChangeNumber = copy.changeNumber();
-    setPlaces(
-        nearest.stream().map(one -> copy.place(one.key)).toList(),
-        (int) nearest.stream().filter(one -> one.distanceM <= asked.nearM()).count());
+    setPlaces(near, count);
   }
 
-  private void setPlaces(List<NewsCopy.Place> next, int nextNearCount) {
-    Map<NewsCopy.Place, Long> toldOf = new HashMap<>();
-    for (int i = 0; i < places.size(); i++) {
-      toldOf.put(places.get(i), told[i]);
+  private List<Long> nearestOf(List<Long> keys) {
+    Map<Long, Double> distancesM = new HashMap<>();
+    for (long key : keys) {
+      Shape shape = stripe.rulebook().shape(HotPlaces.ruleOf(key), HotPlaces.placeOf(key));
+      distancesM.put(key, shape.distanceM(asked.latE7(), asked.lonE7()));
+    }
+    keys.sort(Comparator.comparing(distancesM::get));
+    return keys.subList(0, MOST_PLACES);
+  }
+
+  private void setPlaces(List<Long> keys, int nextNearCount) {
+    List<NewsCopy.Place> next = new ArrayList<>(keys.size());
+    long[] nextTold = new long[keys.size()];
+    for (long key : keys) {
+      NewsCopy.Place place = copy.place(key);
+      int before = places.indexOf(place);
+      nextTold[next.size()] = before < 0 ? 0 : told[before];
+      next.add(place);
     }
     places.subList(0, nearCount).forEach(place -> place.near.remove(this));
     servedEdition = asked.edition();
     searchIsDue = false;
     places = next;
+    told = nextTold;
     nearCount = nextNearCount;
-    told = places.stream().mapToLong(place -> toldOf.getOrDefault(place, 0L)).toArray();
     places.subList(0, nearCount).forEach(place -> place.near.add(this));
   }
 }

@@ -25,6 +25,9 @@ public final class NewsCopy {
 
   /** One of the stripe's links. */
   public interface Follower {
+    /** Whether its agent wants urgent news at once. */
+    boolean isPrompt();
+
     /** A place that it is near has urgent news. */
     void tellNow();
 
@@ -118,12 +121,20 @@ public final class NewsCopy {
     for (NewsUpdate update : message.updates()) {
       Place place = add(update);
       if (place != null && update.urgent()) {
-        hurried.addAll(place.near);
+        place.near.forEach(follower -> hurry(follower, hurried));
       } else if (place != null) {
         place.near.forEach(Follower::tellSoon);
       }
     }
     hurried.forEach(Follower::tellNow);
+  }
+
+  private static void hurry(Follower follower, Set<Follower> hurried) {
+    if (follower.isPrompt()) {
+      hurried.add(follower);
+    } else {
+      follower.tellSoon();
+    }
   }
 
   /** Returns the place, if that is news to it. */

@@ -123,7 +123,7 @@ public sealed interface FromAgent {
           case INQUIRY -> new Inquiry();
           case SEEK -> new Seek(in.text(), in.text());
           case POLLING -> new Polling(in.bool());
-          case FOLLOW -> new Follow(in.index(), in.int32(), in.int32(), in.index(), in.index());
+          case FOLLOW -> new Follow(in.index(), in.int32(), in.int32(), in.index(), in.index(), in.bool());
           case MARKERS, MARKERS + 1, URGENT_MARKERS ->
               new Markers(lane, tag == URGENT_MARKERS, in.list(from -> Marker.read(agent, from)));
           default -> throw new MalformedException("an agent's frame has the unknown tag " + tag);
@@ -249,16 +249,17 @@ public sealed interface FromAgent {
    *
    * @param edition another than before says that the agent has dropped what it was told. It is 0 to
    *     ask for nothing
-   * @param nearM urgent news of the places within so many metres comes at once
-   * @param farM that of the further places within so many comes with acknowledgements
+   * @param nearM news of the places within so many metres comes within a second
+   * @param farM that of the further places within so many comes bit by bit
+   * @param prompt whether urgent news of the near places is to come at once
    */
-  record Follow(int edition, int latE7, int lonE7, int nearM, int farM) implements FromAgent {
-    public static final Follow NOTHING = new Follow(0, 0, 0, 0, 0);
+  record Follow(int edition, int latE7, int lonE7, int nearM, int farM, boolean prompt) implements FromAgent {
+    public static final Follow NOTHING = new Follow(0, 0, 0, 0, 0, false);
 
     @Override
     public byte[] encode() {
       ByteWriter out = new ByteWriter(24).u8(FOLLOW).varint(edition);
-      return out.int32(latE7).int32(lonE7).varint(nearM).varint(farM).toBytes();
+      return out.int32(latE7).int32(lonE7).varint(nearM).varint(farM).bool(prompt).toBytes();
     }
   }
 

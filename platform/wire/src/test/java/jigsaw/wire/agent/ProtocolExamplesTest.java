@@ -72,7 +72,7 @@ class ProtocolExamplesTest {
           "polling",
           new FromAgent.Polling(true),
           "follow",
-          new FromAgent.Follow(1, 0, 0, 300, 1500),
+          new FromAgent.Follow(1, 0, 0, 300, 1500, true),
           "ping",
           new FromAgent.Ping(T),
           "events",

@@ -57,6 +57,10 @@ public final class Demo {
       progress.accept(
           "%d agents work for %d s; some are jammed, and some split forbidden tasks between them."
               .formatted(workload.agents(), DURATION_MS / 1000));
+      if (unlessBreach) {
+        progress.accept(
+            "Each asks before it acts. Rules still break in a jam, when two act at once, and by crowding.");
+      }
       String console = invite(cluster.folder(), progress);
       ClusterClient client = new ClusterClient(cluster.folder());
       Narrator narrator = new Narrator(mission, client, out);

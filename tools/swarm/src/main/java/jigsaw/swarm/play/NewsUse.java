@@ -2,14 +2,14 @@ package jigsaw.swarm.play;
 
 /**
  * What a swarm's agents do with the cluster's news. A trace is a finished log, so by default they
- * ask for none. journal/warnings.md has what the other two cost and gain.
+ * ask for none. journal/warnings.md has what the others cost and gain.
  */
 enum NewsUse {
   NONE,
-  /**
-   * They follow it as a robot's own agent does, but play the trace as it is, so it can be judged.
-   */
+  /** They follow it as the agent of a robot does that never asks. */
   FOLLOW,
+  /** They follow it as if they recorded first, but play the trace as it is, so it can be judged. */
+  PROMPT,
   /** They also leave out each action that would break a rule, and record only its position. */
   UNLESS_BREACH;
 

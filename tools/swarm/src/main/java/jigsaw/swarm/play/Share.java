@@ -136,6 +136,9 @@ final class Share {
             feeds.get(i).feed(group.agents().get(i), group::accepting);
             Unit unit = new Unit(feeds.get(i), links.get(i), NEWS != NewsUse.NONE);
             units.put(agents.get(i), unit);
+            if (NEWS.compareTo(NewsUse.PROMPT) >= 0) {
+              unit.agent().guard().expectQuestions();
+            }
             if (NEWS == NewsUse.UNLESS_BREACH) {
               feeds.get(i).refuseBreaches((action, breach) -> tellRefusal(unit, action, breach));
             }

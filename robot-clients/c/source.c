@@ -23,7 +23,7 @@ struct jigsaw_source {
   int tolerance_ms;
   bool crashed;
   bool would_break; /* Whether the last action was refused for that. */
-  bool closed; /* From within an action's function, so it is freed only after that. */
+  bool closed;      /* From within an action's function, so it is freed only after that. */
   int open_actions;
   int64_t opened_at_ms; /* As an uptime. */
   jr_forks forks;

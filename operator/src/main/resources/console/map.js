@@ -43,7 +43,11 @@ export function legend() {
     ["violation", "contradicted", "risk", "unknown", "unavailable", "clear"].map((state) =>
       badge(state),
     ),
-    h("span", null, "Thick dashes: near its limit. Dots: agents. Rings: the worst blockers' reach."),
+    h(
+      "span",
+      null,
+      "Thick dashes: near its limit. Dots: agents. Rings: the worst blockers' reach.",
+    ),
   );
 }
 

@@ -1,7 +1,5 @@
 package jigsaw.agent.news;
 
-import jigsaw.agent.spool.SourceState;
-
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -10,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jigsaw.agent.spool.SourceState;
 import jigsaw.agent.spool.SpooledLog;
 import jigsaw.core.geo.Places;
 import jigsaw.core.log.Event;
@@ -177,7 +176,12 @@ public final class BreachGuard {
       return;
     }
     long nowMs = presentMs.getAsLong();
-    ask.accept(ground.request(edition, isAsked || !hasEvents, rulebook.mission().rosterHistory(agent).at(nowMs), nowMs));
+    ask.accept(
+        ground.request(
+            edition,
+            isAsked || !hasEvents,
+            rulebook.mission().rosterHistory(agent).at(nowMs),
+            nowMs));
     if (Math.abs(nowMs - tidiedMs) >= TIDY_EVERY_MS) {
       tidiedMs = nowMs;
       places.forEach(

@@ -50,7 +50,8 @@ final class FollowedGround {
             + unseenM
             + speedMps * MARGIN_SECONDS;
     int nearM = metres(LEAST_NEAR_M + 2 * unseenM + speedMps * NEAR_SECONDS);
-    if (edition != asked.edition() || prompt != asked.prompt()
+    if (edition != asked.edition()
+        || prompt != asked.prompt()
         || metres(neededM) > asked.nearM()
         || 3 * nearM < asked.nearM()) {
       int farM = metres(nearM + (prompt ? speedMps * FAR_SECONDS : 0));

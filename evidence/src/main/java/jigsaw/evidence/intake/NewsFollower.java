@@ -150,8 +150,7 @@ final class NewsFollower implements NewsCopy.Follower {
         for (int place : rule.places().touching(farBox, wallMs)) {
           Shape shape = rule.places().shape(place);
           if (!row.isBounded() || bound.touches(rule.spec(), shape)) {
-            boolean isNear =
-                shape.distanceM(asked.latE7(), asked.lonE7()) <= nearM;
+            boolean isNear = shape.distanceM(asked.latE7(), asked.lonE7()) <= nearM;
             (isNear ? near : far).add(HotPlaces.key(rule.index(), place));
           }
         }

@@ -1,7 +1,6 @@
 package jigsaw.evidence.report;
 
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;

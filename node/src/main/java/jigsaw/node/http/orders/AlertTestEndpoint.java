@@ -28,7 +28,8 @@ public record AlertTestEndpoint(Administration administration, Dispatcher dispat
   public static final String PATH = "/v1/alerts/test";
 
   public void test(Context request, Reply reply) throws IOException {
-    JsonNode body = AdminEndpoints.termsOf(request, List.of("name", "severity", "id", "who", "reason"));
+    JsonNode body =
+        AdminEndpoints.termsOf(request, List.of("name", "severity", "id", "who", "reason"));
     String name = body.path("name").asString("");
     String severity = body.path("severity").asString("warning");
     if (!Setting.SEVERITY.words().contains(severity)) {

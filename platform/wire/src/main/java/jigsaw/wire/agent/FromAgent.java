@@ -123,7 +123,8 @@ public sealed interface FromAgent {
           case INQUIRY -> new Inquiry();
           case SEEK -> new Seek(in.text(), in.text());
           case POLLING -> new Polling(in.bool());
-          case FOLLOW -> new Follow(in.index(), in.int32(), in.int32(), in.index(), in.index(), in.bool());
+          case FOLLOW ->
+              new Follow(in.index(), in.int32(), in.int32(), in.index(), in.index(), in.bool());
           case MARKERS, MARKERS + 1, URGENT_MARKERS ->
               new Markers(lane, tag == URGENT_MARKERS, in.list(from -> Marker.read(agent, from)));
           default -> throw new MalformedException("an agent's frame has the unknown tag " + tag);
@@ -253,7 +254,8 @@ public sealed interface FromAgent {
    * @param farM that of the further places within so many comes bit by bit
    * @param prompt whether urgent news of the near places is to come at once
    */
-  record Follow(int edition, int latE7, int lonE7, int nearM, int farM, boolean prompt) implements FromAgent {
+  record Follow(int edition, int latE7, int lonE7, int nearM, int farM, boolean prompt)
+      implements FromAgent {
     public static final Follow NOTHING = new Follow(0, 0, 0, 0, 0, false);
 
     @Override

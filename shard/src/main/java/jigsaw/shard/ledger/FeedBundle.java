@@ -114,20 +114,27 @@ record FeedBundle(
         in.varint(), in.varint(), in.varint(), in.signed(), in.list(Missing::read), in.blob());
   }
 
-  List<Verdict> records(LedgerFile file) {
-    List<Missing> all = new ArrayList<>();
-    if (baseOffset != NO_BASE) {
-      all.addAll(parse(file.require(baseOffset, 1024).getFirst().payload()).blockers());
-    }
-    all.addAll(blockers);
+  /** Reads the blockers of the base that is stored there. */
+  static List<Missing> blockersAt(long offset, LedgerFile file) {
+    return offset == NO_BASE
+        ? List.of()
+        : parse(file.require(offset, 1024).getFirst().payload()).blockers();
+  }
+
+  /** The work is that of its own lists, however many blockers its base has. */
+  List<Verdict> records(List<Missing> ofBase) {
+    int known = ofBase.size() + blockers.size();
     ByteReader in = new ByteReader(lists);
     List<Verdict> records = new ArrayList<>();
     while (records.size() < endPosition - firstPosition) {
       Verdict bare = Verdict.read(in);
       List<Missing> missing = new ArrayList<>();
-      for (int count; (count = in.index(all.size() + 1)) > 0; ) {
-        int first = in.index(all.size() - count + 1);
-        missing.addAll(all.subList(first, first + count));
+      for (int count; (count = in.index(known + 1)) > 0; ) {
+        int first = in.index(known - count + 1);
+        for (int number = first; number < first + count; number++) {
+          missing.add(
+              number < ofBase.size() ? ofBase.get(number) : blockers.get(number - ofBase.size()));
+        }
       }
       records.add(RecordCodec.withMissing(bare, missing));
     }

@@ -4,7 +4,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
@@ -14,6 +16,7 @@ import jigsaw.api.feed.FeedBlock;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.DeferredWriter;
+import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.decide.archive.Archive;
 import jigsaw.host.Disk;
@@ -180,6 +183,8 @@ public final class Ledger implements Archive {
     long endOffset = extent.bytes();
     return () -> {
       List<FeedBlock> page = new ArrayList<>();
+      // Thousands of short bundles can share a base that names the whole fleet.
+      Map<Long, List<Missing>> bases = new HashMap<>();
       long bytes = 0;
       for (long offset = startOffset; page.isEmpty(); ) {
         for (LedgerBlock block : file.require(offset, PAGE_BYTES)) {
@@ -187,7 +192,7 @@ public final class Ledger implements Archive {
           if (offset > endOffset) {
             continue;
           }
-          for (FeedBlock found : feedIn(block.payload(), position)) {
+          for (FeedBlock found : feedIn(block.payload(), position, bases)) {
             if (bytes >= PAGE_BYTES || found.firstPosition() - position >= PAGE_RECORDS) {
               return page;
             }
@@ -201,13 +206,15 @@ public final class Ledger implements Archive {
   }
 
   /** What a stored block has of the feed, from the feed block that holds the position. */
-  private List<FeedBlock> feedIn(byte[] stored, long position) {
+  private List<FeedBlock> feedIn(byte[] stored, long position, Map<Long, List<Missing>> bases) {
     List<FeedBlock> blocks = FeedBlock.isOne(stored) ? List.of(FeedBlock.parse(stored)) : List.of();
     if (FeedBundle.isOne(stored)) {
       FeedBundle bundle = FeedBundle.parse(stored);
       if (bundle.endPosition() > position) {
+        List<Missing> ofBase =
+            bases.computeIfAbsent(bundle.baseOffset(), at -> FeedBundle.blockersAt(at, file));
         blocks =
-            EncodedRecords.of(bundle.records(file))
+            EncodedRecords.of(bundle.records(ofBase))
                 .numbered(bundle.firstPosition(), bundle.decidedMs());
       }
     }

@@ -3,6 +3,8 @@ package jigsaw.shard.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -104,6 +106,27 @@ class LedgerTest {
       assertThat(ledger.settled(all).get())
           .containsExactly(Verdict.unknown(all, Evidence.LOST, lost, true));
     }
+  }
+
+  @Test
+  void aPageOfShortListsDoesNotReadTheirLongBaseForEach() {
+    Ledger ledger = ledgers.getFirst();
+    List<Missing> fleet =
+        IntStream.range(0, 10_000)
+            .mapToObj(agent -> new Missing(agent, 1, 1, World.START_MS, Missing.Cause.SILENT))
+            .toList();
+    List<Verdict> written = new ArrayList<>();
+    for (int place = 0; place < 1000; place++) {
+      List<Missing> blockers = place == 0 ? fleet : fleet.subList(place, place + 20);
+      written.add(Verdict.unknown(about(place, 0), Evidence.INCOMPLETE, blockers, false));
+      ledger.append(List.of(written.getLast()), 0);
+    }
+
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    List<Verdict> read = feed(ledger, 0);
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(100 << 20);
+    assertThat(read).isEqualTo(written);
   }
 
   @Test

@@ -81,6 +81,11 @@ final class HeldMovement {
             + (mission.tolerance().isNone() ? 0 : mission.tolerance().outerFixM() + travelM);
   }
 
+  /** Whether it tells of some time in {@code [sinceMs, toMs)}. */
+  boolean overlaps(long sinceMs, long toMs) {
+    return fromMs < toMs && sinceMs < untilMs;
+  }
+
   /** False only if no {@link PairTest} of the two could find anything within that distance. */
   boolean comesWithin(double metres, HeldMovement other) {
     double withinM = metres + reachM + other.reachM;

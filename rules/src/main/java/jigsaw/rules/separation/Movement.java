@@ -120,6 +120,10 @@ record Movement(
 
   @Override
   public long key() {
+    return keyOf(agent, second);
+  }
+
+  static long keyOf(int agent, long second) {
     return (second << AGENT_BITS | agent) << 1;
   }
 

@@ -4,8 +4,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -25,11 +23,10 @@ final class Traffic {
   private final List<String> between;
   private Mission mission;
 
-  /** The movements of each second, in the order of their agents. */
-  private final SortedLongMap<List<HeldMovement>> seconds = new SortedLongMap<>();
+  /** The movements of each second. */
+  private final SortedLongMap<PackedMovements> seconds = new SortedLongMap<>();
 
-  /** By the keys of their facts. */
-  private final NavigableMap<Long, HeldMovement> parked = new TreeMap<>();
+  private final PackedMovements parked = new PackedMovements();
 
   /** No movement tells of a time further than this from the start of its second. */
   private long longestMs = 1000;
@@ -55,22 +52,8 @@ final class Traffic {
   }
 
   @Nullable HeldMovement of(int agent, long second) {
-    List<HeldMovement> all = seconds.get(second);
-    int at = all == null ? -1 : indexOf(agent, all);
-    return all == null || at < 0 ? null : all.get(at);
-  }
-
-  private static int indexOf(int agent, List<HeldMovement> all) {
-    int low = 0;
-    for (int high = all.size(); low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (all.get(middle).agent < agent) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low < all.size() && all.get(low).agent == agent ? low : -low - 1;
+    PackedMovements all = seconds.get(second);
+    return all == null ? null : all.get(Movement.keyOf(agent, second));
   }
 
   /** Holds the fact in place of any with its key, and takes it to have a neighbour. */
@@ -96,48 +79,34 @@ final class Traffic {
 
   private HeldMovement store(HeldMovement added) {
     if (added.fact instanceof Movement movement) {
-      List<HeldMovement> all = seconds.get(movement.second());
-      all = all != null ? all : seconds.put(movement.second(), new ArrayList<>());
-      int at = indexOf(added.agent, all);
-      if (at >= 0) {
-        all.set(at, added);
-      } else {
-        all.add(-at - 1, added);
-      }
+      PackedMovements all = seconds.get(movement.second());
+      (all != null ? all : seconds.put(movement.second(), new PackedMovements())).put(added);
       longestMs = Math.max(longestMs, added.untilMs - 1000 * movement.second());
     } else {
-      parked.put(added.fact.key(), added);
+      parked.put(added);
     }
     return added;
   }
 
   /** Gives other agents' sightings that may come so near to this one, from that time on. */
   void forEachWithin(double metres, HeldMovement one, long sinceMs, Consumer<HeldMovement> found) {
-    forEachDuring(
-        sinceMs - SeparationType.PAIRED_MS,
-        one.untilMs + SeparationType.PAIRED_MS,
-        other -> {
-          if (one.comesWithin(metres, other)) {
-            found.accept(other);
-          }
-        });
+    long fromMs = sinceMs - SeparationType.PAIRED_MS;
+    long toMs = one.untilMs + SeparationType.PAIRED_MS;
+    forEachPart(fromMs, toMs, part -> part.forEachWithin(metres, one, fromMs, toMs, found));
   }
 
   private void forEachDuring(long fromMs, long toMs, Consumer<HeldMovement> found) {
+    forEachPart(fromMs, toMs, part -> part.forEachDuring(fromMs, toMs, found));
+  }
+
+  /** Gives the seconds that may tell of that time, and then the parked agents. */
+  private void forEachPart(long fromMs, long toMs, Consumer<PackedMovements> found) {
     for (int at = seconds.ceiling(Math.floorDiv(fromMs - longestMs, 1000) + 1);
         at < seconds.size() && 1000 * seconds.keyAt(at) - longestMs < toMs;
         at++) {
-      for (HeldMovement one : seconds.valueAt(at)) {
-        if (one.fromMs < toMs && fromMs < one.untilMs) {
-          found.accept(one);
-        }
-      }
+      found.accept(seconds.valueAt(at));
     }
-    for (HeldMovement one : parked.values()) {
-      if (one.fromMs < toMs && fromMs < one.untilMs) {
-        found.accept(one);
-      }
-    }
+    found.accept(parked);
   }
 
   /** Those that tell of some time in {@code [fromMs, toMs)}. */
@@ -176,7 +145,7 @@ final class Traffic {
   }
 
   Collection<HeldMovement> parked() {
-    return parked.values();
+    return parked.all();
   }
 
   /** The start of the first movement that tells of that time or a later one, if there is any. */
@@ -185,7 +154,7 @@ final class Traffic {
     for (int at = seconds.ceiling(Math.floorDiv(timeMs - longestMs, 1000) + 1);
         at < seconds.size() && 1000 * seconds.keyAt(at) - longestMs < firstMs;
         at++) {
-      for (HeldMovement one : seconds.valueAt(at)) {
+      for (HeldMovement one : seconds.valueAt(at).all()) {
         firstMs = timeMs < one.untilMs ? Math.min(firstMs, one.fromMs) : firstMs;
       }
     }
@@ -220,11 +189,11 @@ final class Traffic {
         one -> one.fromMs >= fromMs && one.fact.throughMs() + SeparationType.PAIRED_MS < toMs;
     for (int at = seconds.floor(toMs / 1000); at >= 0 && seconds.keyAt(at) >= fromMs / 1000; at--) {
       seconds.valueAt(at).removeIf(isOver);
-      if (seconds.valueAt(at).isEmpty()) {
+      if (seconds.valueAt(at).all().isEmpty()) {
         seconds.remove(at, at + 1);
       }
     }
     // A promise stays until it ends, since that says which settled windows to weigh again.
-    parked.values().removeIf(isOver.and(one -> !((Parking) one.fact).hasPromise()));
+    parked.removeIf(isOver.and(one -> !((Parking) one.fact).hasPromise()));
   }
 }

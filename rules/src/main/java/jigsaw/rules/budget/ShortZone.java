@@ -157,7 +157,7 @@ final class ShortZone extends TolerantZone implements Shortfall {
 
   @Override
   public Usage usage(long nowMs) {
-    return new Usage(logged.usage(nowMs).used(), least, false);
+    return new Usage(logged.usedBy(nowMs / 1000), least, false);
   }
 
   @Override

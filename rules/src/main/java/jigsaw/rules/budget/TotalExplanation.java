@@ -69,7 +69,7 @@ final class TotalExplanation extends Explanation {
             state.merge(new SquadTotal(rule.index(), zone, 0, second, total, 0), (_, _) -> {}));
     Lookback fullest = new Lookback(violation.toMs(), 0);
     for (long timeMs = violation.fromMs(); timeMs < violation.toMs(); timeMs += 1000) {
-      long total = state.usage(timeMs).used();
+      long total = state.usedBy(timeMs / 1000);
       fullest = total > fullest.total ? new Lookback(timeMs + 1000, total) : fullest;
     }
     return fullest;

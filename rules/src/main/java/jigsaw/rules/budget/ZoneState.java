@@ -405,7 +405,7 @@ final class ZoneState implements PlaceState, Outlook {
     return room <= Amounts.times(rate, MARGIN_SECONDS) || mayBeHeldBack(room - rate, second);
   }
 
-  private long usedBy(long second) {
+  long usedBy(long second) {
     return sum(second + 1 - lookbackSeconds, second + 1);
   }
 

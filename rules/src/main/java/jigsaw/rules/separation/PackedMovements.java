@@ -9,8 +9,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Held movements in the order of their keys. Each new fact is held against hundreds of them, so their
- * circles and times also lie side by side in one array, where nearly all are dismissed.
+ * Held movements in the order of their keys. Each new fact is held against hundreds of them, so
+ * their circles and times also lie side by side in one array, where nearly all are dismissed.
  */
 final class PackedMovements {
   private static final int LAT = 0;

@@ -44,7 +44,59 @@ Neither run met 300 ms on that machine. With deciding again, a second leader's k
 | bytes into the mission tier, % of the agents' | 5.4 | 6.8 |
 
 The generator's lateness differed by more than the waits did, so only the bytes are firm. A pair at 6,000 agents was void: with three shards the generator fell 8 s behind, and the judge failed the run.
-One shard stays, since its Raft loop uses about a seventh of a core. For that reason, deciding on several threads was not built.
+One shard stays, since its Raft loop uses about a seventh of a core.
+
+## One thread or three
+
+[The trial](../experiments/places-on-threads/README.md) gave a leader's real entries to one decider, and to three that each had a third of the places and a thread.
+It had 6,000 agents, and the nodes shared six cores of a busy machine. Each cell gives three periods of 20 s in one run. Both sides gave the same number of Clears, to within eight.
+
+| | one thread | three |
+|---|---|---|
+| CPU for deciding, ms | 514, 601, 467 | 743, 885, 672 |
+| an urgent entry: median, µs | 147, 106, 104 | 238, 161, 147 |
+| the same: p99 | 848, 1,027, 407 | 2,321, 2,165, 1,717 |
+| time in slices of tasks, ms | 551, 830, 346 | 770, 1,013, 435 |
+
+Deciding takes a fortieth of a core, in steps of 0.1 to 0.5 ms, and waking a thread costs about as much as a step. Each thread must also merge all coverage.
+Longer slices would suit three threads better, but an urgent fact waits for a slice. So one thread stays. A shard that needs more than a core can be split by `ShardGrowth`.
+
+## The path of one urgent fact
+
+| step | before | now |
+|---|---|---|
+| the leader reads, weighs and decides it | one wake-up, behind all reports that had arrived | behind at most about 300 facts of them |
+| the entry leaves | before the leader's own sync, which runs beside the followers' | the same |
+| a follower syncs | three wake-ups: its loop, its syncing thread, its loop | one |
+| the leader or a follower learns of the commit | one wake-up | the same |
+
+Routine reports already wait up to 45 ms to share a sync, so rarer syncs had little to give.
+
+**A Violation that carries on** took 7.0 ms: 1.1 to decide, 3.5 to commit and 1.2 in the feed. That code runs once a window, so it is cold, and an entry has up to a hundred records.
+The table above rejects committing them ahead, since a record cannot be taken back. Ten milliseconds ahead is another matter. Those records were fixed half a window before, and no order may reach a window that is proved broken.
+The contract forbids showing a window before it begins, so each member holds the committed entry until its own clock gets there (`WindowStarts`).
+The hold is in `Applier`, before the entry counts as applied. Holding it later was the first plan, but a snapshot taken meanwhile would have counted an entry that its state lacked.
+
+| 6,000 agents, two cores a node on a busy machine, one run each; median ms | before | now |
+|---|---|---|
+| `commit` of a new breach | 1.1 | 0.9 |
+| a breach that carries on | 7.0 | 3.7 |
+
+The first run had the profiler on, so read little into the first row. In the second, a member had each window's entry within 0.5 ms of the window's start. The rest is the feed, at 1.1 ms for 22 records and 3.7 to 5.1 for about 100.
+
+## What is left
+
+Thousandths of a core at 6,000 agents, with the profiler on. No method has over a twentieth of it.
+
+| part | | what would remove it |
+|---|---|---|
+| deciding, four times | 116 | The leader's second decision is a quarter of that. Its queries and snapshots need committed state, which the draft is not |
+| Raft, with its messages and syncs | 105 | Rarer heartbeats would remove a part, but the 300 ms after a kill need them |
+| reports and hints on the stripes | 91 | |
+| weighing, hints and requests on the leader | 49 | Deciding each report on arrival would need no weighing, but would make an entry of each |
+| the ledger, and decoding entries | 41 | |
+
+So the shard's 0.35 to 0.4 cores are nearly unchanged, against a floor of 0.1.
 
 ## A window's edge
 

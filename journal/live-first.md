@@ -64,6 +64,33 @@ The first row's second run was before slices shared a sync. **So the target of n
 
 The last run had no election. Standbys still took squads at one moment, for reports that "take far longer". The cause was not traced.
 
+## A second look: what the starved shard was sent
+
+Stamps of every fact in one run (3,000 agents; 45 of 384 late, by up to 8.6 s) showed that order mattered more than the cost of a fact.
+
+| one late Violation, at a site | s into the run |
+|---|---|
+| the region is resumed, and the last sighting is durable | 41.3 |
+| it leaves its stripe | 48.0 |
+| the leader has it, and shows the Violation | 48.0 |
+
+It waited in the outbox. From 42 to 48 s the leaders read about 6,000 facts a second, most of them totals of the last four seconds, of which only some 450 a second were distinct.
+A total is sent again whenever it rises. Every total that an urgent batch touched went on the urgent channel, which could take half of the shard, and live facts took three quarters of the rest. So the backlog got an eighth.
+
+| change | what it did |
+|---|---|
+| Pieces and minor totals wait apart, and share each report. Live totals get a quarter | Tested in `ReportStreamTest` |
+| Of a backlog's urgent batch, only the pieces go ahead | The same |
+| The leader reads and weighs a burst of reports in steps, and not while an urgent entry awaits its commit | In `BacklogTest`'s routine backlog, the most work ahead of an urgent piece fell from 403-944 units to 280-546, over four and six seeds |
+| `SendPacer`'s gap is an eighth of the shard's slowness, and no longer half | Over ten seeds, that figure's worst fell from 844 to 606, and for an urgent backlog from 1,150 to 857 |
+
+**What failed.** One debt for all passing facts (four items for each that had passed) kept a sighting waiting for eight seconds behind the totals' debt.
+Letting the pacer save up gaps changed nothing, since a hot cell's messages are not rare.
+
+**Wrong guesses.** `EventRequester.update` (under 2% of the starved leader) and `MovedFacts.forHiddenLag` (2 to 3%) are not what makes it late. Finding which guests can reach each place (`FoldedPlaces.findOwed`) is a tenth.
+
+**A busy machine cannot judge this.** In two later runs on nine shared cores the generator itself fell over ten seconds behind, and 90 and 258 Violations were late, mostly before their events had left the agents.
+
 ## Not built
 
 - Credit in items between regions. An exporter only paces itself, and sends a backlog's live facts twice.

@@ -1,5 +1,6 @@
 package jigsaw.decide.region.state;
 
+import jigsaw.core.geo.Box;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.rule.Reach;
@@ -28,6 +29,20 @@ public final class Bounds {
             .reach()
             .isOutsideBound(
                 rulebook.mission().rosterHistory(agent).at(fix.timeMs()), fix.latE7(), fix.lonE7());
+  }
+
+  /** Holds every place that the agent {@linkplain #touches touches}, unless a rule's scope is the fleet. */
+  static Box boxOf(Rulebook rulebook, int agent) {
+    RosterHistory rows = rulebook.mission().rosterHistory(agent);
+    long fromMs = rulebook.mission().joinsMs(agent);
+    Box box = null;
+    do {
+      ServicePeriod.Row row = rows.rowAt(fromMs);
+      Box ofRow = rulebook.reach().boxWithinRange(row.spec(), null, Event.MAX_TIME_MS);
+      box = box == null ? ofRow : box.union(ofRow);
+      fromMs = row.untilMs();
+    } while (fromMs < rows.service().leavesMs());
+    return box;
   }
 
   /** The windows of a place that the agent could change, within its limits. */

@@ -1,5 +1,7 @@
 package jigsaw.decide.region.state;
 
+import jigsaw.core.geo.Box;
+import jigsaw.core.spec.RuleSpec;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -34,6 +36,9 @@ public final class FoldedPlaces {
   /** By {@link HotPlaces#key}, for the places that have been asked about. It only saves work. */
   private final Map<Long, List<Owed>> owed = new HashMap<>();
 
+  /** By guest squad, a box around its agents' bounds. It only saves work too. */
+  private final Map<Integer, Box> squadBounds = new HashMap<>();
+
   private final List<OutOfBoundsPiece> outOfBoundsPieces = new ArrayList<>(0);
   private final Set<OutOfBoundsArea> outOfBoundsAreas = new LinkedHashSet<>();
   private Rulebook rulebook;
@@ -45,6 +50,7 @@ public final class FoldedPlaces {
   public void follow(Rulebook next) {
     rulebook = next;
     owed.clear();
+    squadBounds.clear();
   }
 
   public Set<Long> placesOf(String region) {
@@ -142,7 +148,7 @@ public final class FoldedPlaces {
     List<Owed> found = new ArrayList<>(0);
     for (int squad = 0; squad < rulebook.roster().squadCount(); squad++) {
       String name = rulebook.roster().squadName(squad);
-      if (!mission.homes().isGuestSquad(name)) {
+      if (!mission.homes().isGuestSquad(name) || isFarFrom(squad, rule, place)) {
         continue;
       }
       RangeSet unfolded =
@@ -157,6 +163,19 @@ public final class FoldedPlaces {
       }
     }
     return found;
+  }
+
+  /** Most places are far from a border, and need no distance from each guest. */
+  private boolean isFarFrom(int squad, Rule rule, int place) {
+    return rule.spec().scope() != RuleSpec.Scope.FLEET
+        && !squadBounds.computeIfAbsent(squad, this::boundsOf).intersects(rule.places().shape(place).box());
+  }
+
+  private Box boundsOf(int squad) {
+    return rulebook.roster().members(squad).stream()
+        .map(agent -> Bounds.boxOf(rulebook, agent))
+        .reduce(Box::union)
+        .orElse(Box.EVERYWHERE);
   }
 
   public void write(ByteWriter out) {

@@ -4,51 +4,34 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.DeferredWriter;
 import jigsaw.core.bytes.MalformedException;
-import jigsaw.core.log.Event;
 import jigsaw.core.log.RangeSet;
-import jigsaw.core.report.BorderNames;
-import jigsaw.core.report.Breach;
-import jigsaw.core.report.Coverage;
-import jigsaw.core.report.Doubt;
 import jigsaw.core.report.EventRequest;
 import jigsaw.core.report.EventResponse;
-import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.LaterOrders;
-import jigsaw.core.report.Outline;
-import jigsaw.core.report.ProvedViolation;
 import jigsaw.core.report.Report;
 import jigsaw.core.rule.Rulebook;
-import jigsaw.core.spec.Fix;
 import jigsaw.core.spec.Mission;
-import jigsaw.core.spec.ServicePeriod;
-import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Evidence;
-import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.decide.archive.Archive;
 import jigsaw.decide.archive.ArchiveRead;
 import jigsaw.decide.archive.MemoryArchive;
-import jigsaw.decide.coverage.AgentSeal;
 import jigsaw.decide.coverage.FleetCoverage;
 import jigsaw.decide.coverage.LateSeals;
 import jigsaw.decide.coverage.LostHistory;
 import jigsaw.decide.coverage.Offenders;
 import jigsaw.decide.coverage.Ownership;
 import jigsaw.decide.coverage.WindowProgress;
+import jigsaw.decide.extension.ConclusionPolicy;
+import jigsaw.decide.extension.DecisionListener;
 import jigsaw.decide.facts.PendingRequest;
-import jigsaw.decide.region.Exports;
-import jigsaw.decide.region.Imports;
-import jigsaw.decide.region.state.ExportPosition;
-import jigsaw.decide.region.state.Import;
-import jigsaw.decide.region.state.OutOfBoundsArea;
-import jigsaw.decide.region.state.OutOfBoundsPiece;
+import jigsaw.decide.region.Border;
 import jigsaw.decide.settle.PlaceDeciders;
 import jigsaw.decide.urgency.Hints;
 
@@ -57,6 +40,16 @@ import jigsaw.decide.urgency.Hints;
  * #write} and {@link #restore}. Queries change no later record. Where another decider has given the
  * records for some input, this one {@linkplain #adopt adopts} them instead, and can go on from
  * there.
+ *
+ * <p>Each input takes these steps:
+ *
+ * <ol>
+ *   <li>{@link #begin} shows the Violations that carry on into a new window.
+ *   <li>The {@code accept} methods merge what has come ({@link ReportMerger}).
+ *   <li>{@link #decideNews} judges the places that this has touched.
+ *   <li>{@link #doTasks} does some of the routine work: Clears, Unknowns and proofs made ahead.
+ *   <li>{@link #endInput} tells the listener that the input is decided.
+ * </ol>
  */
 public final class Decider {
   /** Of the saved state. */
@@ -65,9 +58,6 @@ public final class Decider {
   /** While a backlog is replayed, state is dropped this often, and not only as a window ends. */
   private static final int BACKLOG_WINDOWS = 16;
 
-  /** For a report that has no coverage. */
-  private static final long NO_STREAM = 0;
-
   private Mission mission;
   private final FleetCoverage coverage;
   private final LimitsDecider limits;
@@ -75,8 +65,14 @@ public final class Decider {
   private final LateSeals lateSeals;
   private final AnnounceTimer announceTimer = new AnnounceTimer();
   private final PlaceDeciders placeDeciders;
-  private final Exports exports;
-  private final Imports imports;
+  private final ReportMerger merger;
+  private final ShownRecords shown;
+  private final Border border;
+
+  // These two are the border, as the steps of a decision see it.
+  private final DecisionListener listener;
+  private final ConclusionPolicy policy;
+
   private WindowProgress now;
 
   private LaterOrders laterOrders;
@@ -121,10 +117,40 @@ public final class Decider {
             mission, coverage, (rule, place) -> placeDeciders.of(rule, place).settledTo());
     runner =
         new PlaceDeciderRunner(placeDeciders, offenders, workQueue, archive, () -> laterOrders);
-    exports = new Exports(rulebook, placeDeciders, coverage, archive, () -> laterOrders);
-    imports = new Imports(rulebook, coverage, placeDeciders);
+    merger = new ReportMerger(coverage, placeDeciders, limits, offenders, lateSeals, new Present());
+    border = new Border(rulebook, placeDeciders, coverage, archive, () -> laterOrders, merger);
+    listener = border;
+    policy = border;
+    shown = new ShownRecords(policy, listener);
     now = WindowProgress.at(mission, -1);
     shownTo = now.begun();
+  }
+
+  private final class Present implements ReportMerger.Context {
+    @Override
+    public Mission mission() {
+      return mission;
+    }
+
+    @Override
+    public WindowProgress now() {
+      return now;
+    }
+
+    @Override
+    public LaterOrders laterOrders() {
+      return laterOrders;
+    }
+
+    @Override
+    public WorkQueue workQueue() {
+      return workQueue;
+    }
+
+    @Override
+    public ConclusionPolicy policy() {
+      return policy;
+    }
   }
 
   private LaterOrders heedingAfter(int changeNumber) {
@@ -133,209 +159,30 @@ public final class Decider {
 
   /** Takes a stream's next report. Each stream's reports must come in order, with none left out. */
   public void accept(long stream, Report report) {
-    if (exports.isKept()) {
-      exports.note(report, limits::exempts);
-    }
+    listener.beforeMerge(report, limits::exempts);
     long revision = coverage.revision();
-    merge(stream, report);
-    if (exports.isKept()) {
-      exports.shares.noteMerged(report.facts());
-    }
+    merger.merge(stream, report, _ -> false);
+    listener.afterMerge(report);
     placeDeciders.admitClosures(report.doubts(), revision);
-  }
-
-  private void merge(long stream, Report report) {
-    report.breaches().forEach(this::accept);
-    List<Doubt> spreading = new ArrayList<>(0);
-    for (Doubt doubt : report.doubts()) {
-      if (doubt.terms().isOnlyForOtherRegions() || doubt.isOfCrossing() || wasCounted(doubt)) {
-        continue;
-      }
-      if (mission.isDelegate(doubt.agent()) && !doubt.isOfLatePiece()) {
-        acceptShare(doubt);
-      } else if (doubt.isOfKnownPiece()) {
-        question(doubt);
-      } else if (doubt.isOfLatePiece()) {
-        placeDeciders.noteLatePiece(doubt, now.nowMs());
-      } else {
-        spreading.add(doubt);
-      }
-    }
-    placeDeciders.accept(spreading);
-    report.facts().forEach(fact -> placeDeciders.accept(fact, laterOrders));
-    report.coverage().forEach(entry -> accept(stream, entry));
-    for (Outline outline : report.outlines()) {
-      coverage.accept(stream, outline);
-    }
-  }
-
-  /**
-   * Whether a new fold could not add a piece to its expired second, though an earlier one has
-   * sealed it. That one had counted it first, or raised this doubt itself.
-   */
-  private boolean wasCounted(Doubt doubt) {
-    return doubt.cause() == Missing.Cause.EXPIRED
-        && doubt.anchor() != null
-        && coverage.sealedSeq(doubt.agent()) >= doubt.seq();
-  }
-
-  private void acceptShare(Doubt word) {
-    coverage.shares().accept(word);
-    int number = placeDeciders.numberOf(word.rule(), word.place());
-    placeDeciders.touch(number).acceptShare(word);
-    workQueue.add(number, WorkQueue.SETTLE);
-    coverage.noteNews();
-  }
-
-  private void accept(long stream, Coverage entry) {
-    int agent = entry.agent();
-    long sealedMs = coverage.sealed(agent).throughMs();
-    coverage.accept(stream, entry);
-    if (entry.mayRestOnStolenKey(mission)) {
-      coverage.endStolenOff(agent);
-    }
-    if (coverage.sealed(agent).throughMs() > sealedMs) {
-      coverage.noteNews();
-      if (limits.owns(agent)) {
-        lateSeals.sealedBeyond(agent, sealedMs);
-      }
-    }
   }
 
   /** Takes facts and breaches, which count once and in any order, ahead of their stream. */
   public void acceptUrgent(Report report) {
-    accept(NO_STREAM, orderlessPartOf(report));
+    accept(ReportMerger.NO_STREAM, report.orderlessPart());
   }
 
-  /** Takes a part of another region's export. Any part may come at any time, and more than once. */
-  public void accept(Import part) {
-    imports.noteClock(part, now.nowMs());
-    if (part.changeNumber() != mission.changeNumber()) {
-      return;
-    }
-    long revision = coverage.revision();
-    boolean inTurn = imports.advanceBy(part);
-    for (Report report :
-        List.of(
-            inTurn ? part.report() : orderlessPartOf(part.report()),
-            imports.allowanceForClocks(part))) {
-      merge(NO_STREAM, report);
-      report.facts().forEach(imports::keep);
-    }
-    for (ProvedViolation proof : part.proofs()) {
-      int number = placeDeciders.numberOf(proof.rule(), proof.place());
-      placeDeciders.touch(number).findings().accept(proof);
-      // It may take the place of an event request, for which settling has waited.
-      workQueue.add(number, WorkQueue.SETTLE);
-    }
-    part.outOfBoundsPieces().forEach(coverage.folded()::add);
-    coverage.folded().outOfBoundsAreas().addAll(part.outOfBoundsAreas());
-    if (inTurn) {
-      part.report().doubts().stream()
-          .filter(Doubt::isOfCrossing)
-          .forEach(placeDeciders::noteCrossing);
-      imports.takeCoverage(part, this::accept);
-      if (part.hasCoverage()) {
-        endOutOfBoundsPiecesFrom(part.region());
-      }
-    }
-    placeDeciders.admitClosures(part.report().doubts(), revision);
-  }
-
-  private void endOutOfBoundsPiecesFrom(String region) {
-    for (long place : coverage.folded().endOutOfBoundsPiecesFrom(region)) {
-      workQueue.add(
-          placeDeciders.numberOf(HotPlaces.ruleOf(place), HotPlaces.placeOf(place)),
-          WorkQueue.SETTLE);
-    }
-    if (coverage.folded().endOutOfBoundsAreasFrom(region)) {
-      workQueue.addToAll(WorkQueue.SETTLE);
-    }
-  }
-
-  private static Report orderlessPartOf(Report report) {
-    return new Report(report.facts(), List.of(), report.breaches(), List.of());
-  }
-
-  /** How much of that region's export it has taken. */
-  public ExportPosition importedFrom(String region) {
-    return imports.heldOf(region);
+  /** Its dealings with other regions. In a plain cluster there are none. */
+  public Border border() {
+    return border;
   }
 
   /**
-   * The places for which that region's coverage speaks, each a {@link
-   * jigsaw.core.report.HotPlaces#key}.
-   */
-  public Set<Long> foldedBy(String region) {
-    return coverage.folded().placesOf(region);
-  }
-
-  /** Where that region's agents have been outside their bounds, and it has yet to fold. */
-  public List<OutOfBoundsPiece> awaitedOutOfBoundsPiecesFrom(String region) {
-    return coverage
-        .folded()
-        .awaitedOutOfBoundsPieces(outOfBoundsPiece -> outOfBoundsPiece.home().equals(region));
-  }
-
-  /** That region's agents that block places here until they are guests. */
-  public List<BorderNames.Log> outOfBoundsAgentsFrom(String region) {
-    return coverage.folded().outOfBoundsAreas().stream()
-        .filter(one -> one.home().equals(region))
-        .map(OutOfBoundsArea::log)
-        .toList();
-  }
-
-  /** From the first call on, it keeps {@link #exports}. See {@link ExportPosition#history}. */
-  public void beginHistory(long history) {
-    exports.beginHistory(history);
-  }
-
-  /**
-   * Logs for export what the input since the last call has brought, once that is decided.
+   * The last step for each input, once that is decided.
    *
    * @param archives false where records are {@linkplain #adopt adopted}
    */
   public void endInput(boolean archives) {
-    if (exports.isKept()) {
-      exports.endInput(now.nowMs());
-      if (archives) {
-        exports.archiveOldest();
-      }
-    }
-  }
-
-  public Exports exports() {
-    return exports;
-  }
-
-  private void accept(Breach breach) {
-    Breach.Pieces pieces = breach.pieces();
-    if (pieces != null) {
-      if (placeDeciders.owns(pieces.rule(), pieces.place())
-          && !mission.isForeign(pieces.rule(), pieces.place())
-          && !limits.exempts(breach)) {
-        offenders.accept(breach, pieces, now.nowMs());
-      }
-      return;
-    }
-    AgentSeal sealed = coverage.sealed(breach.agent());
-    long clearToMs = Math.max(sealed.throughMs(), sealed.revokedThroughMs());
-    // No roll-up waits for an agent that has left, or is stood down.
-    ServicePeriod service = mission.service(breach.agent());
-    long breachMs = mission.startOf(breach.window());
-    boolean left = service.isOverBy(breachMs) || service.standDowns().holds(breachMs);
-    limits.accept(breach, left ? now.nowMs() : Math.min(now.nowMs(), clearToMs));
-  }
-
-  /**
-   * Takes a piece that its agent had ruled out. Only older windows need this: all tiers still hold
-   * the state of the latest, and simply add the piece.
-   */
-  private void question(Doubt piece) {
-    Fix at = piece.anchor();
-    if (at != null && mission.windowOf(piece.fromMs()) < now.begun() - Rulebook.SPARE_WINDOWS) {
-      placeDeciders.question(piece, at);
-    }
+    listener.onInputDecided(now.nowMs(), archives);
   }
 
   /** Forgets the stream's coverage. Its facts stay. */
@@ -352,9 +199,7 @@ public final class Decider {
    */
   public void accept(ArchiveRead.Part part) {
     placeDeciders.accept(part, laterOrders);
-    if (exports.isKept()) {
-      exports.shares.sum(part.rule(), part.place(), 0, Event.MAX_TIME_MS);
-    }
+    listener.onReadBack(part.rule(), part.place());
     runner.readBack(placeDeciders.numberOf(part.rule(), part.place()));
   }
 
@@ -369,7 +214,7 @@ public final class Decider {
       runner.begin(shownTo, records);
     }
     shownTo = begun;
-    return shown(records);
+    return shown.among(records, now.nowMs());
   }
 
   /** The feed's next records, in order. A time earlier than one given before counts as that one. */
@@ -436,42 +281,7 @@ public final class Decider {
     }
     limits.decide(now.before(placeDeciders.fenceWindow()), records);
     offenders.decide(now.before(placeDeciders.fenceWindow()), records);
-    return shown(records);
-  }
-
-  /**
-   * A foreign place is decided like any other by this region's facts, but shows only its
-   * Violations.
-   */
-  private List<Verdict> shown(List<Verdict> records) {
-    if (!mission.homes().isSlice()) {
-      return records;
-    }
-    List<Verdict> shown = new ArrayList<>(records.size());
-    for (Verdict record : records) {
-      if (record.settled()
-          && isOfForeignPlace(record)
-          && exports.isKept()
-          && exports.shares.isSummed(record.rule(), record.place())) {
-        exports.shares.noteSettled(record, now.nowMs());
-      }
-      if (!isOfForeignPlace(record)) {
-        shown.add(record);
-      } else if ((record.answer() == Answer.VIOLATION
-              || (record.contradicted() && !record.events().isEmpty()))
-          && exports.mayProveAt(record.rule(), record.place())) {
-        shown.add(
-            record.answer() == Answer.VIOLATION
-                ? record
-                : Verdict.lateProof(record.subject(), record.events()));
-        exports.noteShown(record);
-      }
-    }
-    return shown;
-  }
-
-  private boolean isOfForeignPlace(Verdict record) {
-    return record.rule() != Verdict.LIMITS && mission.isForeign(record.rule(), record.place());
+    return shown.among(records, now.nowMs());
   }
 
   /**
@@ -493,12 +303,12 @@ public final class Decider {
           .forEach(i -> placeDeciders.touch(i).findReviews());
     }
     for (Verdict record : records) {
-      if (isOfForeignPlace(record)) {
+      if (shown.isKnownInPart(record)) {
         // No record says how far such a place has settled, so this decider does that by itself.
         runner.adopt(
             Verdict.violation(record.subject(), Evidence.INCOMPLETE, record.events(), List.of()),
             now);
-        exports.noteShown(record);
+        listener.onProvedInPart(record);
       } else if (record.rule() != Verdict.LIMITS) {
         runner.adopt(record, now);
       }
@@ -515,7 +325,7 @@ public final class Decider {
     advanceTo(Math.max(nowMs, before.nowMs()));
     boolean newSecond = now.nowMs() / 1000 > before.nowMs() / 1000;
     lateSeals.arrivedBy(now.nowMs());
-    exports.extendPromises(now.nowMs());
+    listener.onTime(now.nowMs());
     if (!now.sameWindows(before)) {
       workQueue.windowEnded();
     }
@@ -561,8 +371,7 @@ public final class Decider {
     advanceTo(now.nowMs());
     shownTo = now.begun();
     new Revision(before, laterOrders, now, coverage, placeDeciders, limits).carryOut();
-    exports.follow(next);
-    merge(NO_STREAM, Report.of(imports.follow(next)));
+    border.follow(next);
     index();
   }
 
@@ -635,8 +444,8 @@ public final class Decider {
         coverage,
         lateSeals,
         now,
-        Math.max(exports.reachesMs(), imports.keptThroughMs()),
-        exports);
+        listener.bindsThroughMs(),
+        policy);
   }
 
   public Hints hints() {
@@ -692,10 +501,7 @@ public final class Decider {
     offenders.write(out.now());
     lateSeals.write(out.now());
     announceTimer.write(out.now());
-    if (mission.homes().isSlice()) {
-      exports.write(out.now());
-      imports.write(out.now());
-    }
+    border.write(out.now());
     if (savesArchive && archive instanceof MemoryArchive memory) {
       memory.write(out.now());
     }
@@ -720,10 +526,7 @@ public final class Decider {
     offenders.restore(in);
     lateSeals.restore(in);
     announceTimer.restore(in);
-    if (mission.homes().isSlice()) {
-      exports.restore(in);
-      imports.restore(in);
-    }
+    border.restore(in);
     if (savesArchive && archive instanceof MemoryArchive memory) {
       memory.restore(in);
     }

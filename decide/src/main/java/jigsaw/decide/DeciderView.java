@@ -21,8 +21,8 @@ import jigsaw.decide.coverage.LateSeals;
 import jigsaw.decide.coverage.Offenders;
 import jigsaw.decide.coverage.SquadBounds;
 import jigsaw.decide.coverage.WindowProgress;
+import jigsaw.decide.extension.ConclusionPolicy;
 import jigsaw.decide.gaps.GapClosure;
-import jigsaw.decide.region.Exports;
 import jigsaw.decide.settle.PlaceDecider;
 import jigsaw.decide.settle.PlaceDeciders;
 import jigsaw.decide.settle.Warning;
@@ -45,7 +45,7 @@ public final class DeciderView {
   /** The last instant of which something has crossed a border for good. */
   private final long crossedMs;
 
-  private final Exports exports;
+  private final ConclusionPolicy policy;
 
   DeciderView(
       Mission mission,
@@ -56,8 +56,8 @@ public final class DeciderView {
       LateSeals lateSeals,
       WindowProgress now,
       long crossedMs,
-      Exports exports) {
-    this.exports = exports;
+      ConclusionPolicy policy) {
+    this.policy = policy;
     this.crossedMs = crossedMs;
     this.mission = mission;
     this.placeDeciders = placeDeciders;
@@ -77,7 +77,7 @@ public final class DeciderView {
   public List<Verdict> open(int rule, int place, long toMs) {
     List<Verdict> records =
         placeDeciders.of(rule, place).open(Math.min(now.begun(), mission.windowOf(toMs)));
-    if (mission.isForeign(rule, place)) {
+    if (!policy.mayClearAt(rule, place)) {
       records.removeIf(record -> record.answer() != Answer.VIOLATION || isHidden(rule, place));
     }
     return records;
@@ -106,7 +106,7 @@ public final class DeciderView {
   }
 
   private boolean isHidden(int rule, int place) {
-    return mission.isForeign(rule, place) && !exports.mayProveAt(rule, place);
+    return !policy.mayProveAt(rule, place);
   }
 
   /** For each place, its warning if it is close to its limit when asked. They are no verdicts. */

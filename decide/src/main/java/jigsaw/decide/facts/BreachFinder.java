@@ -38,7 +38,6 @@ public final class BreachFinder {
   private Rule rule;
   private Mission mission;
   private final int place;
-  private final FleetCoverage coverage;
   private final PlaceState state;
   private final PlaceState.Span noteChange = this::noteChange;
   private long changedFromMs;
@@ -70,9 +69,7 @@ public final class BreachFinder {
   /** Windows of which such a release kept nothing. Only the ledger has their answer. */
   private final RangeSet abandoned = new RangeSet();
 
-  private final ForeignProofs foreign = new ForeignProofs();
-
-  private final SpareRequests spares = new SpareRequests();
+  private final GuestEvidence guests;
 
   private final long firstWindow;
   private long endWindow;
@@ -84,7 +81,6 @@ public final class BreachFinder {
   private long keptFrom;
 
   public BreachFinder(Rule rule, int place, FleetCoverage coverage) {
-    this.coverage = coverage;
     this.rule = rule;
     this.mission = rule.mission();
     this.place = place;
@@ -92,6 +88,7 @@ public final class BreachFinder {
     this.firstWindow = Math.max(mission.firstWindow(), mission.windowOf(rule.span(place).fromMs()));
     this.endWindow = mission.windowOf(rule.span(place).toMs() - 1) + 1;
     this.keptFrom = firstWindow;
+    this.guests = new GuestEvidence(coverage, state, pendingRequests);
   }
 
   public void follow(Rule next) {
@@ -204,7 +201,7 @@ public final class BreachFinder {
     long to = Math.min(endWindow, proof.toWindow());
     if (from < to) {
       adopt(from, to, false);
-      foreign.add(new ProvedRun(from, to, proof.events()));
+      guests.proofs.add(new ProvedRun(from, to, proof.events()));
       judgeAgain(RangeSet.of(from, to - 1).minus(broken));
     }
   }
@@ -349,7 +346,7 @@ public final class BreachFinder {
       long settledTo,
       long overdueTo,
       LongUnaryOperator atHandTo) {
-    forgetForeign(broken, overdueTo);
+    guests.forgetProofs(broken, overdueTo);
     if (pendingRequests.isEmpty()
         && readBack == null
         && changed.nextPresent(residentFrom) >= limit) {
@@ -362,7 +359,7 @@ public final class BreachFinder {
       RangeSet asked = readBack.slice().judged();
       due.addAll(asked.within(0, limit - 1).minus(readBack.broken()));
       changed.addAll(asked.within(limit, Long.MAX_VALUE));
-      forgetForeign(readBack.broken(), overdueTo);
+      guests.forgetProofs(readBack.broken(), overdueTo);
     }
     for (long from = due.nextPresent(0), to; from < limit; from = due.nextPresent(to)) {
       if (broken.contains(from)) {
@@ -370,8 +367,8 @@ public final class BreachFinder {
         continue;
       }
       long end = Math.min(limit, Math.min(due.nextAbsent(from), broken.nextPresent(from)));
-      end = Math.min(end, foreign.nextChange(from));
-      PlaceState.Finding shown = foreign.at(from);
+      end = Math.min(end, guests.proofs.nextChange(from));
+      PlaceState.Finding shown = guests.proofs.at(from);
       // The events of settled windows decide who is blamed, so no later ones may join them.
       PlaceState.Run run =
           shown != null
@@ -396,7 +393,7 @@ public final class BreachFinder {
         proved.put(from, new ProvedRun(from, to, events));
       }
     }
-    forgetForeign(broken, overdueTo);
+    guests.forgetProofs(broken, overdueTo);
     for (EventResponse eventResponse : early) {
       if (pendingRequests.containsKey(eventResponse.window())) {
         accept(eventResponse);
@@ -415,9 +412,10 @@ public final class BreachFinder {
               ? pending.proof(rule.bound(place).breaksAt(), true)
               : proofOf(pending, settledTo);
       long provedTo = last + 1;
-      if (events == null && foreign.at(from) instanceof PlaceState.Proved(List<EventRange> shown)) {
+      if (events == null
+          && guests.proofs.at(from) instanceof PlaceState.Proved(List<EventRange> shown)) {
         events = shown;
-        provedTo = Math.min(provedTo, foreign.nextChange(from));
+        provedTo = Math.min(provedTo, guests.proofs.nextChange(from));
       }
       if (events != null) {
         long to = from >= settledTo ? provedTo : Math.min(provedTo, atHandTo.applyAsLong(from));
@@ -430,46 +428,22 @@ public final class BreachFinder {
         }
       }
     }
-    spares.retain(pendingRequests.keySet());
+    guests.spares.retain(pendingRequests.keySet());
     if (readBack != null) {
-      noteSpares(readBack.slice().judged());
+      guests.noteSpares(readBack.slice().judged());
     }
     return Proofs.joined(proved.values(), settledTo);
   }
 
-  /** A foreign proof stays while a request still waits for it. */
-  private void forgetForeign(RangeSet found, long shownTo) {
-    if (!foreign.isEmpty()) {
-      RangeSet unproved = new RangeSet();
-      pendingRequests.forEach((last, pending) -> unproved.add(pending.firstWindow(), last));
-      foreign.forget(found.minus(unproved), shownTo);
-    }
-  }
-
-  private boolean asksGuests(EventRequest request) {
-    return request.squads().stream().anyMatch(coverage::isGuest);
-  }
-
   public List<EventResponse> delegatesAnswersTo(EventRequest request) {
-    return new DelegateAnswers(mission, coverage, state)
-        .to(request, pendingRequests.get(request.window()));
-  }
-
-  /** The totals of these windows are at hand, and about to leave memory. */
-  private void noteSpares(RangeSet windows) {
-    pendingRequests.forEach(
-        (window, pending) -> {
-          if (windows.contains(window) && asksGuests(pending.eventRequest())) {
-            spares.note(window, state, coverage.guestSquadsByHome());
-          }
-        });
+    return guests.delegatesAnswersTo(mission, request);
   }
 
   /** See {@link PlaceState#requestWithout}. */
   public @Nullable EventRequest requestWithout(long window, List<Integer> squads) {
     return window >= residentFrom
         ? state.requestWithout(window, squads)
-        : spares.without(window, squads);
+        : guests.spares.without(window, squads);
   }
 
   /** Opens a request for a run of windows that ends by {@code end}, and returns where it ends. */
@@ -486,7 +460,7 @@ public final class BreachFinder {
     // A guest may be cut off. Each window must then be free to find a lookback that does without
     // it.
     EventRequest ofRun =
-        asksGuests(ofFirst) ? ofFirst : state.widened(ofFirst, Math.min(end, alikeTo));
+        guests.areAskedBy(ofFirst) ? ofFirst : state.widened(ofFirst, Math.min(end, alikeTo));
     PendingRequest pending = new PendingRequest(ofRun, first, ofRun.window() > first);
     delegatesAnswersTo(ofRun).forEach(pending::accept);
     pendingRequests.put(ofRun.window(), pending);
@@ -495,7 +469,7 @@ public final class BreachFinder {
 
   /** Judges the changed windows before the limit. False at the first that needs {@link #judge}. */
   public boolean staysUnbroken(long limit) {
-    if (!foreign.isEmpty() || (!pendingRequests.isEmpty() && !undecided().isEmpty())) {
+    if (!guests.proofs.isEmpty() || (!pendingRequests.isEmpty() && !undecided().isEmpty())) {
       return false;
     }
     for (long window = changed.nextPresent(0); window < limit; window = changed.nextPresent(0)) {
@@ -519,7 +493,7 @@ public final class BreachFinder {
   public long firstGathered(long settledTo) {
     for (Map.Entry<Long, PendingRequest> entry : pendingRequests.headMap(settledTo).entrySet()) {
       if (proofOf(entry.getValue(), settledTo) != null
-          || foreign.at(entry.getValue().firstWindow()) != null) {
+          || guests.proofs.at(entry.getValue().firstWindow()) != null) {
         return entry.getValue().firstWindow();
       }
     }
@@ -550,7 +524,7 @@ public final class BreachFinder {
 
   /** Drops from memory the state before the window, but for what lies across a cut. */
   public void dropBefore(long window, RangeSet cuts) {
-    noteSpares(RangeSet.of(residentFrom, window - 1));
+    guests.noteSpares(RangeSet.of(residentFrom, window - 1));
     residentFrom = window;
     for (long from = 0, to; from < window; from = to) {
       to = Math.min(window, cuts.nextPresent(from + 1));
@@ -601,10 +575,7 @@ public final class BreachFinder {
     unbroken.write(out);
     abandoned.write(out.varint(residentFrom));
     out.list(pendingRequests.values(), PendingRequest::write);
-    if (mission.homes().isSlice()) {
-      foreign.write(out);
-      spares.write(out);
-    }
+    guests.write(mission, out);
   }
 
   public void restore(ByteReader in) {
@@ -618,9 +589,6 @@ public final class BreachFinder {
     abandoned.addAll(RangeSet.read(in));
     in.list(PendingRequest::read)
         .forEach(pending -> pendingRequests.put(pending.eventRequest().window(), pending));
-    if (mission.homes().isSlice()) {
-      foreign.restore(in);
-      spares.restore(in);
-    }
+    guests.restore(mission, in);
   }
 }

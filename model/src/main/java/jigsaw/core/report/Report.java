@@ -38,6 +38,11 @@ public record Report(
     return new Report(others, doubts, breaches, coverage, outlines);
   }
 
+  /** Its facts and breaches, which count once and in any order. */
+  public Report orderlessPart() {
+    return new Report(facts, List.of(), breaches, List.of());
+  }
+
   /** About what it costs a shard, in facts. A shard's credit is given in the same unit. */
   public int weight() {
     return 1

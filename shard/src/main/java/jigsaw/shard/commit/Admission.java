@@ -8,6 +8,7 @@ import jigsaw.core.report.Fact;
 import jigsaw.core.report.Near;
 import jigsaw.core.report.Report;
 import jigsaw.core.spec.Mission;
+import jigsaw.decide.extension.ConclusionPolicy;
 import jigsaw.decide.region.state.Import;
 import jigsaw.host.Loop;
 import jigsaw.shard.state.Source;
@@ -119,7 +120,7 @@ final class Admission {
       lookahead.addUrgent(news, routine.addAhead(news, nowMs), nowMs);
       // The lookahead does not judge earlier windows, so such a fact must not linger.
       long presentMs = mission().startOf(mission().windowOf(nowMs));
-      if (hasForeign(news.facts())
+      if (hasForOthers(news.facts())
           || news.facts().stream().anyMatch(fact -> fact.throughMs() < presentMs)) {
         routine.dueBy(0);
       }
@@ -156,7 +157,7 @@ final class Admission {
   private void takeInOrder(ReportSequencer.Waiting arrived) {
     Report news = newsIn(arrived.report().report());
     lookahead.add(news, routine.add(arrived.with(news), nowMs), nowMs);
-    if (hasForeign(news.facts())) {
+    if (hasForOthers(news.facts())) {
       routine.dueBy(0);
     }
   }
@@ -166,13 +167,13 @@ final class Admission {
     return state.latestDecider().view().withoutKnown(report);
   }
 
-  /** Only a foreign place's owner can tell whether a fact is urgent, and it hears of commits. */
-  private boolean hasForeign(List<Fact> facts) {
-    Mission mission = mission();
-    return mission.homes().isSlice()
-        && facts.stream()
-            .anyMatch(
-                fact -> !(fact instanceof Near) && mission.isForeign(fact.rule(), fact.place()));
+  /**
+   * Only the shard with all of a place's evidence can tell what is urgent, and it hears of commits.
+   */
+  private boolean hasForOthers(List<Fact> facts) {
+    ConclusionPolicy policy = state.latestDecider().border();
+    return facts.stream()
+        .anyMatch(fact -> !(fact instanceof Near) && !policy.mayClearAt(fact.rule(), fact.place()));
   }
 
   private Mission mission() {

@@ -158,9 +158,7 @@ public final class Crossing {
     }
   }
 
-  /**
-   * The border shard must {@linkplain Decider#beginHistory begin} it before anything is exported.
-   */
+  /** The border shard must begin it ({@code Border.beginHistory}) before anything is exported. */
   public long history() {
     return self.number;
   }
@@ -219,7 +217,8 @@ public final class Crossing {
                 .filter(
                     place ->
                         lanes.keySet().stream()
-                            .anyMatch(region -> committed.foldedBy(region).contains(place)))
+                            .anyMatch(
+                                region -> committed.border().foldedBy(region).contains(place)))
                 .collect(Collectors.toSet()));
   }
 
@@ -231,8 +230,8 @@ public final class Crossing {
       return;
     }
     if (self.shard == Placement.BORDER_SHARD
-        && committed.exports().log().end().history() == self.number) {
-      exporter.update(committed.exports());
+        && committed.border().exports().log().end().history() == self.number) {
+      exporter.update(committed.border().exports());
     }
     List<EventRequest> asked = List.copyOf(forDelegates);
     forDelegates.clear();

@@ -240,13 +240,13 @@ final class ExportLane {
         page -> {
           Decider committed = shard.committed();
           if (page != null && committed != null && !page.omitted().isEmpty()) {
-            read(after, committed.exports().completing(page, owner.region));
+            read(after, committed.border().exports().completing(page, owner.region));
             return;
           }
           reading = false;
           if (page != null && committed != null) {
-            sendPage(committed.exports(), after, page);
-            update(committed.exports());
+            sendPage(committed.border().exports(), after, page);
+            update(committed.border().exports());
           }
         });
   }

@@ -204,12 +204,13 @@ final class ImportLane {
 
   /** Writes a receipt, if one is due. */
   void update(Decider committed, List<String> guestSquads, HotPlaces hot, HotPlaces crowded) {
-    ExportPosition held = committed.importedFrom(home.region);
-    Set<Long> shared = committed.foldedBy(home.region);
+    ExportPosition held = committed.border().importedFrom(home.region);
+    Set<Long> shared = committed.border().foldedBy(home.region);
     List<Long> hotNames = namesOf(hot, shared);
     List<Long> crowdedNames =
         FormatChange.CROWDED_PLACES.isInUse() ? namesOf(crowded, shared) : List.of();
-    List<OutOfBoundsPiece> outOfBoundsPieces = committed.awaitedOutOfBoundsPiecesFrom(home.region);
+    List<OutOfBoundsPiece> outOfBoundsPieces =
+        committed.border().awaitedOutOfBoundsPiecesFrom(home.region);
     List<Long> visited = outOfBoundsPieces.stream().map(OutOfBoundsPiece::place).toList();
     boolean news =
         placeNews.isDue(shared)
@@ -219,7 +220,7 @@ final class ImportLane {
             || !held.equals(told)
             || !toldHot.containsAll(hotNames)
             || !toldCrowded.containsAll(crowdedNames);
-    List<BorderNames.Log> outOfBoundsAgents = committed.outOfBoundsAgentsFrom(home.region);
+    List<BorderNames.Log> outOfBoundsAgents = committed.border().outOfBoundsAgentsFrom(home.region);
     boolean awaits =
         !guestSquads.isEmpty() || !outOfBoundsPieces.isEmpty() || !outOfBoundsAgents.isEmpty();
     if (!news && !(home.isOwedAMessage() && (asked || awaits))) {

@@ -16,7 +16,7 @@ import jigsaw.wire.report.StreamPosition;
  *
  * @param urgent facts and breaches that go ahead of their reports, which bring them again
  * @param workUnits how much routine work follows that
- * @param exportHistory see {@link jigsaw.decide.Decider#beginHistory}, or {@link #SAME_HISTORY}
+ * @param exportHistory see {@code Border.beginHistory}, or {@link #SAME_HISTORY}
  */
 public record Entry(
     long timeMs,

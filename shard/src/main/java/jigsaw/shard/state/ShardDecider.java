@@ -303,7 +303,7 @@ public final class ShardDecider {
 
   private void accept(Entry entry) {
     if (entry.exportHistory() != Entry.SAME_HISTORY) {
-      decider.beginHistory(entry.exportHistory());
+      decider.border().beginHistory(entry.exportHistory());
     }
     decider.acceptUrgent(entry.urgent());
     entry.reports().forEach(this::accept);
@@ -321,10 +321,10 @@ public final class ShardDecider {
       tellOfLostHistory();
       decider.questionExemptions(region, unheard);
     }
-    decider.accept(part);
+    decider.border().accept(part);
     if (part.history().heardMs() > 0
         && part.step() != null
-        && decider.importedFrom(region).includes(part.step().through())) {
+        && decider.border().importedFrom(region).includes(part.step().through())) {
       homes = homes.with(region, part.history());
     }
   }
@@ -336,7 +336,7 @@ public final class ShardDecider {
       return List.of();
     }
     former = former.withClears(handed.clears());
-    decider.accept(handed.proofs(mission));
+    decider.border().accept(handed.proofs(mission));
     return handed.marks(decider.view());
   }
 

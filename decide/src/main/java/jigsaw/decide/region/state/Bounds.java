@@ -31,7 +31,10 @@ public final class Bounds {
                 rulebook.mission().rosterHistory(agent).at(fix.timeMs()), fix.latE7(), fix.lonE7());
   }
 
-  /** Holds every place that the agent {@linkplain #touches touches}, unless a rule's scope is the fleet. */
+  /**
+   * Holds every place that the agent {@linkplain #touches touches}, unless a rule's scope is the
+   * fleet.
+   */
   static Box boxOf(Rulebook rulebook, int agent) {
     RosterHistory rows = rulebook.mission().rosterHistory(agent);
     long fromMs = rulebook.mission().joinsMs(agent);

@@ -1,7 +1,5 @@
 package jigsaw.decide.region.state;
 
-import jigsaw.core.geo.Box;
-import jigsaw.core.spec.RuleSpec;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -15,12 +13,14 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
+import jigsaw.core.geo.Box;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.report.BorderNames;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.spec.RuleSpec;
 
 /**
  * For which of a shard's places and windows each other region has folded its agents' events. A
@@ -168,7 +168,9 @@ public final class FoldedPlaces {
   /** Most places are far from a border, and need no distance from each guest. */
   private boolean isFarFrom(int squad, Rule rule, int place) {
     return rule.spec().scope() != RuleSpec.Scope.FLEET
-        && !squadBounds.computeIfAbsent(squad, this::boundsOf).intersects(rule.places().shape(place).box());
+        && !squadBounds
+            .computeIfAbsent(squad, this::boundsOf)
+            .intersects(rule.places().shape(place).box());
   }
 
   private Box boundsOf(int squad) {

@@ -68,7 +68,7 @@ final class StagedShard implements Crossing.Shard {
     crossing = new Crossing(tenure, this, region);
     long history = crossing.history();
     if (index == Placement.BORDER_SHARD) {
-      Stream.of(decider, follower).forEach(each -> each.beginHistory(history));
+      Stream.of(decider, follower).forEach(each -> each.border().beginHistory(history));
     }
   }
 
@@ -193,7 +193,7 @@ final class StagedShard implements Crossing.Shard {
   public void take(Import part) {
     ByteWriter entry = new ByteWriter();
     part.write(entry);
-    propose(each -> each.accept(Import.read(rules, new ByteReader(entry.toBytes()))));
+    propose(each -> each.border().accept(Import.read(rules, new ByteReader(entry.toBytes()))));
     afterCommit.add(() -> crossing.committed(part));
   }
 

@@ -30,9 +30,13 @@ A low priority does not help, since it changes a thread's share and not its slic
 | The same as `SCHED_IDLE` | a further 40% off those waits | no. They would starve just when a node is behind |
 | A shared spool's routine batches wait 40 ms for their sync, not 10 | No gain on the nodes. The larger groups made an urgent event's spool 0.2 ms slower at p90 | no |
 | Stores compact at different sizes, so not all at once | not timed | yes |
-ROWS
+| [Routine slices give way](../experiments/slices-give-way/README.md) to an urgent frame's tasks | From sending to folding, in three busy runs: p90 4.2 to 3.9, 3.3 to 3.2 and 4.3 to 4.2 ms; p95 6.0 to 5.2, 4.5 to 4.4 and 6.2 to 5.6. The median was up to 0.1 ms longer, and new breaches were quicker in only one run | no, and worth a quiet run |
+| Each stripe keeps to its own cores | Nothing on two cores. It was not run on four, where the threads queue beside idle cores | no, and worth a quiet run |
 
 Short slices had been [tried twice before](stripe-waits.md) and dropped. Those trials compared whole runs on a busy host, whose noise was larger than the gain.
+
+**What stands in the way.** With short slices, a quiet run still took 3.1 ms at p90 from sending an urgent frame to folding it, against a median of 1.1, and a new breach took 8.4 ms at p90.
+The waits for a core that are left explain about 4% of frames. The rest is not traced; our guess is the routine slices and other frames' syncs on the two loops. The target of 8 ms at p99 is not met.
 
 ## The stripes' CPU
 

@@ -87,9 +87,23 @@ A total is sent again whenever it rises. Every total that an urgent batch touche
 **What failed.** One debt for all passing facts (four items for each that had passed) kept a sighting waiting for eight seconds behind the totals' debt.
 Letting the pacer save up gaps changed nothing, since a hot cell's messages are not rare.
 
-**Wrong guesses.** `EventRequester.update` (under 2% of the starved leader) and `MovedFacts.forHiddenLag` (2 to 3%) are not what makes it late. Finding which guests can reach each place (`FoldedPlaces.findOwed`) is a tenth.
+**Wrong guesses.** `EventRequester.update` (under 2% of the starved leader) and `MovedFacts.forHiddenLag` (2 to 3%) are not what makes it late. Finding which guests can reach each place (`FoldedPlaces.findOwed`) was a tenth. It now passes over squads whose bounds are far away.
 
-**A busy machine cannot judge this.** In two later runs on nine shared cores the generator itself fell over ten seconds behind, and 90 and 258 Violations were late, mostly before their events had left the agents.
+**A busy machine cannot judge this.** The generator had two cores of it, and fell far behind as the fleet called in again. Two runs of intermediate builds had 90 and 258 late Violations for that reason.
+So the last column counts only the time after the last named piece was durable, or after the resumption if that is later.
+
+| seed | late, and the worst in s | the generator's lateness, p99, s | worst after that piece, s |
+|---|---|---|---|
+| 11001, before | 45 of 384; 8.6 | 4.4 | at least 7.5 |
+| 11031 | 55 of 365; 13.5 | 12.7 | 3.4 |
+| 11032 | 41 of 391; 10.0 | 8.9 | 5.3 |
+| 11032 again | 108 of 410; 21.1 | 11.9 | 9.3, at a zone that the regions share |
+| 11033 | 73 of 390; 15.8 | 11.7 | 4.5 |
+
+**So the target is still missed as the script counts it,** and no run has shown what a generator with enough cores would give. The shard's own part seems to have fallen, but the seeds and the machine's load differ.
+The leader's state thread takes a third of what the starved node gets. Putting its work off would help here, but on a node that is simply busy it is a fiftieth of the load, so that was not built.
+
+The first run of 11032 also failed the judge with `FEED_GAP`: 72,407 final verdicts were not in the reader's feed. Its files were not kept, the second run did not repeat it, and the cause is unknown.
 
 ## Not built
 

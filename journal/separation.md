@@ -38,3 +38,23 @@ A robot of 0.7.0 cannot read the new type. It is told of an occupancy rule with 
 
 In the preset with 1,000 agents, the mission tier took 16% of the agents' bytes. Of 44,000 facts about movement, 2% answered a request for fixes, with 7% of those facts' bytes.
 Another 4% stated a single fix, as at a window's end, which happens whether or not anybody is near. The rest were boxes of 20 bytes each, so only longer or cheaper boxes can bring the share down.
+
+## Where the CPU went
+
+Holding each new fact against the place's other movements took 15% of the cluster's CPU, on every member of the shard and again in the leader's preview.
+`PackedMovements` dismisses nearly all of them in one array. Comparing pairs for a verdict took under 2%, so that was left alone.
+
+Each row is one run of the preset with 3,000 agents and seed 4, on two cores a node of a busy machine, with a profiler attached.
+
+| | cores | p99 of 128 new breaches, ms | bytes to the mission tier |
+|---|---|---|---|
+| before | 2.76 | 395 | 16.6% |
+| **packed** | 2.29 | 43 | 18.3% |
+| not packed, each box held until its second ends unless the place is hot | 2.51 | 772 | 14.2% |
+
+Holding boxes was dropped. It saves little, and an approach that nobody foresaw then waits for up to a second.
+Breaches in the run's first instant took 1 to 2 s in all three, and count as carried on.
+
+The fix at a window's end is still stated although nobody is near. To box it, a request would have to find the marker that ended the leg.
+
+With 6,000 agents on the same cores the judge passed, but took three minutes. The generator fell behind, so that run's waits say nothing.

@@ -33,10 +33,11 @@ An agent none of whose sources records first cannot ask, so it is sent no pushes
 | collection, within 1 s | 6 of 6 | 8 of 8 |
 | collection, one of its robots jammed | | 1 of 3 |
 | budget, over 1 s | 38 of 42 | 17 of 18 |
-| budget, within 1 s | 43 of 63 | 15 of 24 |
+| budget, within 1 s | 43 of 63 | 14 of 24 |
 | budget, one of its robots jammed | | 1 of 9 |
 
-Each is one run on a busy machine, from before pushes were made rarer. We traced the five misses that had over a second:
+Each is one run on a busy machine. The first is from before pushes were made rarer. That change took the second from 15 of 24 to 14, and left its other rows as they were.
+We traced the five misses that had over a second:
 
 - Three went over by 0.04% to 0.3%, which is less than the small emissions not yet reported.
 - One did not cross the limit, and routine emissions did 2.7 s later.
@@ -51,6 +52,7 @@ These are shares of the nodes' profile at 3,000 agents on a busy machine, not a 
 | agents | share |
 |---|---|
 | the standard load's trace players, which follow nothing | 0.06% |
-| all follow promptly, as robots that record first do | 4.5%, which misses the aim of 3% |
+| all follow, but none can ask | 2.5% |
+| all follow promptly, as robots that record first do | 4.5%, which misses the aim of 3%. It was measured before the search for places was made cheaper |
 
 `-Djigsaw.swarm.news=FOLLOW` or `PROMPT` makes the trace players follow, as an agent that cannot ask or as one that can.

@@ -30,13 +30,14 @@ A low priority does not help, since it changes a thread's share and not its slic
 | The same as `SCHED_IDLE` | a further 40% off those waits | no. They would starve just when a node is behind |
 | A shared spool's routine batches wait 40 ms for their sync, not 10 | No gain on the nodes. The larger groups made an urgent event's spool 0.2 ms slower at p90 | no |
 | Stores compact at different sizes, so not all at once | not timed | yes |
-| [Routine slices give way](../experiments/slices-give-way/README.md) to an urgent frame's tasks | From sending to folding, in three busy runs: p90 4.2 to 3.9, 3.3 to 3.2 and 4.3 to 4.2 ms; p95 6.0 to 5.2, 4.5 to 4.4 and 6.2 to 5.6. The median was up to 0.1 ms longer, and new breaches were quicker in only one run | no, and worth a quiet run |
-| Each stripe keeps to its own cores | Nothing on two cores. It was not run on four, where the threads queue beside idle cores | no, and worth a quiet run |
+| [Routine slices give way](../experiments/slices-give-way/README.md) to an urgent frame's tasks | Quiet, from sending to folding: median 1.2 ms and p90 3.0, with it and without. Three busy runs had shown 0.1 to 0.3 ms off the p90 | no |
+| Each stripe keeps to every other core; or to one core, with all other threads on the remaining two | Quiet, the same p90: 2.7 ms with no affinity, 2.8 and 3.9 with. A new breach: 7.6, 9.4 and 10.5 | no |
 
 Short slices had been [tried twice before](stripe-waits.md) and dropped. Those trials compared whole runs on a busy host, whose noise was larger than the gain.
 
-**What stands in the way.** With short slices, a quiet run still took 3.1 ms at p90 from sending an urgent frame to folding it, against a median of 1.1, and a new breach took 8.4 ms at p90.
-The waits for a core that are left explain about 4% of frames. The rest is not traced; our guess is the routine slices and other frames' syncs on the two loops. The target of 8 ms at p99 is not met.
+**What stands in the way.** With short slices, a quiet run still took 2.7 ms at p90 and 7 at p99 from sending an urgent frame to folding it, against a median of 1.2. A new breach took 7.6 ms at p90 and about 14 at p99,
+so the target of 8 is not met. The waits for a core that are left explain about 4% of frames, which is the p99. We guessed that routine slices made the p90, and the trial above says no. It is not traced;
+other frames' syncs on the two loops, and the part of a round that travels with an urgent frame, are the next things to time.
 
 ## The stripes' CPU
 

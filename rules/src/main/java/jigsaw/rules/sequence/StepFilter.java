@@ -2,7 +2,9 @@ package jigsaw.rules.sequence;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -30,6 +32,11 @@ final class StepFilter extends SiteFilter {
   private final boolean everyAgent;
   private final boolean collects;
   private final Set<String> fields;
+
+  /** By the agent's name. A shard asks this about each unheard agent for every place. */
+  private final Map<String, OpenSteps> lastOpen = new ConcurrentHashMap<>();
+
+  private record OpenSteps(AgentSpec row, int steps) {}
 
   StepFilter(Mission mission, int index, Places places) {
     super(mission, index, places);
@@ -86,7 +93,12 @@ final class StepFilter extends SiteFilter {
 
   /** The steps that an agent can take within these limits. */
   int openTo(AgentSpec agent) {
-    return stepsWith(step -> isHidden(step, Concerns.ALL, agent));
+    OpenSteps open = lastOpen.get(agent.name());
+    if (open == null || !open.row.equals(agent)) {
+      open = new OpenSteps(agent, stepsWith(step -> isHidden(step, Concerns.ALL, agent)));
+      lastOpen.put(agent.name(), open);
+    }
+    return open.steps;
   }
 
   private boolean isHidden(int step, Concerns blind, AgentSpec agent) {

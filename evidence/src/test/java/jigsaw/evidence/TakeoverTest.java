@@ -323,6 +323,29 @@ class TakeoverTest {
   }
 
   @Test
+  void aStandbyThatIsFarBehindTakesNothingOverForOneSlowSync() {
+    world.runFor(3000);
+    List<TestLink> links =
+        IntStream.range(0, 4).mapToObj(agent -> cluster.connect(agent, 1 + agent % 2)).toList();
+    for (int delayMs = 20; delayMs <= 200; delayMs += 20) {
+      world.network().weather(new Network.Weather(delayMs * 1000, 0, 0, 0, 0));
+      world.runFor(200);
+    }
+    for (int seq = 1; seq <= 15; seq++) {
+      if (seq == 5 || seq == 7) {
+        // After the first, its syncs are made on a worker, and its loop goes on speaking.
+        cluster.node(0).disk().holdSyncs(seq == 5 ? 350 : 1200);
+      }
+      for (int agent = 0; agent < links.size(); agent++) {
+        links.get(agent).send(cluster.emission(agent, seq, 0));
+      }
+      world.runFor(300);
+    }
+
+    assertThat(takeovers()).isZero();
+  }
+
+  @Test
   void aPrimaryThatIsBehindAndThatItsShardCannotHearCostsUnderFiveSeconds() {
     world.runFor(3000);
     List<TestLink> links =
@@ -422,14 +445,14 @@ class TakeoverTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {300, 3000})
-  void theLastPartnersSlowDiskIsGivenASecond(int heldMs) {
+  @ValueSource(ints = {300, 10_000})
+  void theLastPartnerIsLeftForAHungDiskAndNotForOneSlowSync(int heldMs) {
     cluster.node(2).crash();
     world.runFor(SHIPPED_MS);
     TestLink link = cluster.connect(0, 1);
     cluster.node(0).disk().holdSyncs(heldMs);
     link.sendUrgent(cluster.emission(0, 1, 1));
-    world.runFor(2000);
+    world.runFor(4000);
 
     assertThat(cluster.counter(1, Counters.Name.TAKEOVERS) > 0).isEqualTo(heldMs > 1000);
   }

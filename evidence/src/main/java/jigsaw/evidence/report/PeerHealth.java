@@ -103,7 +103,9 @@ final class PeerHealth {
     if (status == null) {
       return null;
     }
-    if (status.syncWaitMs() > Timings.SLOW_SYNC_MS + own.allowanceMs()) {
+    // A slow disk puts the peer behind, so only this stripe's own lag earns it more time.
+    long behindMs = own.isFarBehind() ? Timings.BEHIND_GRACE_MS : 0;
+    if (status.syncWaitMs() > Timings.SLOW_SYNC_MS + Math.max(own.allowanceMs(), behindMs)) {
       return "its disk is slow or full";
     }
     if (isOvertaken(status, own, streams)) {

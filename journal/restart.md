@@ -98,3 +98,29 @@ In the first six, of 35 core-seconds the stripes took 9.5, the two compilers 8.7
 under a tenth. It would need ticket keys that outlive a restart, and a resumed session would skip the check of the node's certificate.
 
 A run with only the optimising compiler at a low priority showed nothing, since other work took two fifths of its cores.
+
+## What cold code costs
+
+A profile of the first six seconds, by kind of frame, showed that 35 to 45% of the time of the stripes, the door and the shard's state is *interpreted*. The quick compiler is one thread among about eight busy ones, and gets a fifth of a core.
+The 45 core-seconds from the start until 5 s after all serve went on the stripes (11), the optimising compiler (9), the quick one (7.5), the main thread (4.5), handshakes and Hellos (3.7), deciding the shard's log again (3.3), Raft (2.3),
+the collector (2.2), reading the journals (2) and incidents (1.3 to 3.2). Warm, the backlog's evidence would take the stripes under 2.
+
+So we tried to give the compilers other shares. Each row is one restart of 3,000 agents on two cores a node of a busy machine. The rows of one seed share a run, so they come at different moments of its load.
+
+| seed | change | all serve, s after the start | the third-slowest Violation, s after that |
+|---|---|---|---|
+| 9202 | none, with the profiler | 3.8 | 5.9 |
+| | only the quick compiler | 2.7 | 2.8 |
+| | no profiling code while the optimising compiler has a queue | 3.0 | 3.9 |
+| 9203 | none | 3.9 | 4.8 |
+| | the optimising compiler at nice 12; the same with incidents at nice 8 | 3.1; 4.5 | 4.0; 5.7 |
+| | the quick compiler at nice -8 | 3.5 | 3.9 |
+| | both compilers so; the same with less inlining by the quick one | 4.2; 4.0 | 4.8; 5.2 |
+
+The main thread's own CPU varied by as much, so only the quick compiler alone shows a gain. It cannot be chosen for a start only: no flag that sets it can be changed later, and a method that a directive keeps from the optimising compiler stays so for good. None was adopted.
+
+**A wait that the script counts, and no cluster could shorten.** In two of those nine restarts one Violation took 10 and 14 s. Each needed an agent whose radio was jammed after the evidence was recorded and before that agent had a link again.
+
+**Tried and dropped.** A start turns the journals into segments, so all recent evidence is then fetched by a worker. Reading the last segment on the loop might have saved one core-second, but then a cold disk could hold up live events, as `OldEvidenceTest` showed.
+
+**Frames that collect or emit** now go first among a backlog's recent frames, which `WaitingFramesTest` asks for. That changes little in this script, whose backlogs are short enough to go as live frames.

@@ -1,0 +1,38 @@
+# The second after a kill, and moves that gain nothing
+
+## The problem
+
+A kill at 15,000 agents cost 529 to 805 ms, where the target is 300. We traced kills of 7,000 agents on two cores a node, with three cores for the generator (seed 9204, a busy machine), in steps of 50 ms.
+
+| what the stamps and a profile showed | change | seen afterwards, in one run |
+|---|---|---|
+| The dead node's agents sent all that was unacknowledged at once, and as urgent if it held a piece. Acknowledgements are held for a second, so nearly all of it was durable already | It goes with the agent's next frame, and a piece within 25 ms. It is urgent only if it was so, or is hinted | Urgent frames from 0.1 to 0.4 s after the kill fell from 670 to 24 |
+| An urgent batch took 50 to 130 ms to become durable, against 1 to 3. It needs about eight turns of two loops, and each turn had a takeover's slice of 5 ms | A slice lasts as long as the loop spent on other work, from 0.3 to 2 ms | 35 to 70 ms. The cores were full, so the two changes were not told apart |
+| The survivors named the dead node to every link, which took a tenth of their stripes' time, and a sixth of the generator's | A peer whose connections have closed is not named, since its agents' links have closed too | Not timed |
+
+The worst waits of two kills went from 615 and 569 ms to 456 and 160. Each kill has only about six waits, and the largest phase of the worst was the generator's own lateness, before and after.
+
+**We had meant to hasten squads with agents in a demanded place.** A standby does not know where the agents of another node are. But a hinted agent's frames are urgent, and now few others are, so the present order does that.
+
+**What is left** on the survivors is folding again what came since the snapshots, and hashing the open window again: 38% of the stripes' time in the first 0.7 s. Their compilers take half as much as the stripes, for code that has never run.
+
+## Moves to a place that is no better
+
+The logs of those runs and of overloads showed three. Each now has a case in `TakeoverTest`.
+
+| move | why it gained nothing | now |
+|---|---|---|
+| With one node down, one sync of over 100 ms moved all the other's squads to the last node. Waits rose to 607 ms | Nothing becomes durable without that partner's sync | It gets another second |
+| A replica that was refilling took over from peers that were slow for a moment | It lacks their evidence, and a replica that folded took no stored blocks | The same. A fold that began from a snapshot also takes blocks |
+| Under overload, squads moved between equally busy nodes for a slow disk | A sync's time includes its thread's wait for a core | A standby that is far behind allows 2 s |
+
+## One model of health
+
+Within the squad tier, `OwnHealth` now measures a stripe, one method of `PeerHealth` lists every reason for a takeover, and `Timings` has their times and relations.
+We did not merge this with the agents' `FailureDetector`, the control group's `Liveness` or Raft's timeouts. They watch different things in different processes: a link's answers, a minute's silence, and a leader's heartbeats. What they share is their times.
+
+A starved shard had once logged that a peer's reports took far longer. That did not recur in one starved run of 2,000 agents (seed 9205), so its cause is still unknown. The message now gives both times.
+
+## A short backlog stayed with a failing replica
+
+Seed 22000300068 waited 5.1 s for an acknowledgement. We had suspected `Uplink.requeue`. In fact a short backlog went on the live lane without being counted as live, so it was not copied to a healthier link, and waited for the stall's 5 s.

@@ -19,6 +19,8 @@ import jigsaw.core.verdict.Verdict;
 import jigsaw.evidence.context.Counters;
 import jigsaw.host.sim.Network;
 import jigsaw.host.sim.World;
+import jigsaw.wire.agent.FromAgent;
+import jigsaw.wire.agent.Lane;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -455,6 +457,25 @@ class TakeoverTest {
     world.runFor(4000);
 
     assertThat(cluster.counter(1, Counters.Name.TAKEOVERS) > 0).isEqualTo(heldMs > 1000);
+  }
+
+  @Test
+  void nodesThatWereAllHeldUpSendNoAgentAway() {
+    world.runFor(3000);
+    TestLink replaying = cluster.connect(1, 0);
+    IntStream.of(1, 2).forEach(node -> cluster.node(node).pause());
+    replaying.sendFrame(
+        new FromAgent.Events(Lane.REPLAY, false, cluster.emission(1, 1, 1)).encode());
+    world.runFor(50);
+    cluster.node(0).pause();
+    world.runFor(1500);
+    cluster.node(0).resume();
+    cluster.dial(0, 0);
+    world.runFor(200);
+    IntStream.of(1, 2).forEach(node -> cluster.node(node).resume());
+    world.runFor(500);
+
+    assertThat(cluster.counter(0, Counters.Name.LINKS_REFUSED)).isZero();
   }
 
   @Test

@@ -427,7 +427,7 @@ public final class Sessions {
         refuse(Refused.Cause.BUSY, "this node does not know the cluster's time yet");
       } else if (!agent.squad.votes()) {
         refuse(Refused.Cause.BUSY, MOVING);
-      } else if (!agent.squad.expectsSecondCopy(stripe.nowMs())) {
+      } else if (!agent.squad.expectsSecondCopy()) {
         refuse(Refused.Cause.BUSY, "this node hears no other replica of the squad");
       } else if (!closed) {
         agent.clockOffset.read(hello.wallMs(), arrivedMs);

@@ -8,6 +8,7 @@ import jigsaw.wire.Timings;
  */
 public final class Peer {
   public static final long SILENT_TICKS = Timings.SILENT_MS / Timings.STRIPE_TICK_MS;
+  private static final long DEAD_TICKS = Timings.DEAD_MS / Timings.STRIPE_TICK_MS;
   private static final long HEARTBEAT_TICKS = Timings.PEER_HEARTBEAT_MS / Timings.STRIPE_TICK_MS;
 
   public final int node;
@@ -62,6 +63,14 @@ public final class Peer {
   /** Whether it has stayed silent for another heartbeat. */
   public boolean staysSilent() {
     return unheardTicks >= SILENT_TICKS + HEARTBEAT_TICKS;
+  }
+
+  /**
+   * Whether it has been silent for so long that agents should go elsewhere. Time for which this
+   * stripe was held up does not count, or an overload would send them all into new handshakes.
+   */
+  public boolean isGivenUp() {
+    return unheardTicks >= DEAD_TICKS;
   }
 
   /** Whether it is not dead. This goes by the clock, since it decides what counts as a copy. */

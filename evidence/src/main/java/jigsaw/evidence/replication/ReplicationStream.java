@@ -508,7 +508,7 @@ public final class ReplicationStream {
   private boolean isTooFarBehind(StreamSender sender, long nowMs) {
     StreamEntry oldest = buffer.at(sender.answered);
     long patienceMs = Timings.PARTNER_PATIENCE_MS;
-    if (priority != Priority.LIVE && !sender.peer.isHeard(nowMs)) {
+    if (priority != Priority.LIVE && sender.peer.isGivenUp()) {
       // Otherwise its agent would never try another replica.
       patienceMs = Timings.DEAD_MS;
     } else if (oldest.awaited > 0 && nowMs - sender.repliedMs < Timings.PARTNER_PATIENCE_MS) {

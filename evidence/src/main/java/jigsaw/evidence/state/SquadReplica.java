@@ -360,8 +360,8 @@ public final class SquadReplica {
   }
 
   /** A move whose other survivor is silent retreats, and its leaver is then a partner again. */
-  public boolean expectsSecondCopy(long nowMs) {
-    return peersAmong(membership.members()).stream().anyMatch(peer -> peer.isHeard(nowMs));
+  public boolean expectsSecondCopy() {
+    return peersAmong(membership.members()).stream().anyMatch(peer -> !peer.isGivenUp());
   }
 
   public SquadStatus status(long nowMs, boolean diskFit) {

@@ -52,6 +52,23 @@ class StagedSeedsTest {
   }
 
   @Test
+  void norDoesOneThatHangsAfterTheOthersWereOutOfReach() {
+    Rig rig = new Rig(1);
+    rig.squad.refusing.addAll(List.of(0, 1, 2));
+    rig.idle(100);
+    long seq = rig.step().seq();
+    rig.idle(3000);
+    List.of(1, 2).forEach(node -> rig.world.network().cut(rig.robot.node(), node));
+    rig.idle(10_000);
+    rig.squad.hanging.add(0);
+    rig.idle(2000);
+
+    rig.squad.refusing.clear();
+    rig.world.network().heal();
+    assertThat(rig.world.runUntil(() -> rig.acknowledged.contains(seq), 5000)).isTrue();
+  }
+
+  @Test
   @ExpectedToFail(
       value = "after a restart of all, the home's handshake has ten seconds to itself",
       withExceptions = MultipleFailuresError.class)

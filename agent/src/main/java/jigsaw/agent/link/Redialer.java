@@ -70,7 +70,10 @@ final class Redialer {
   /** When it last refused a call, if it is home. */
   private long homeRefusedMs = FailureDetector.NEVER;
 
-  /** A node that refuses each call in words keeps up with its handshakes, and so has no queue. */
+  /**
+   * Whether it has closed a call, as a node does that is starting. One that refuses in words keeps
+   * up with its handshakes, and a call that was not answered at all was more likely jammed.
+   */
   private boolean mayHaveRestarted;
 
   private boolean refusedInWords;
@@ -196,7 +199,6 @@ final class Redialer {
   void hangUp() {
     if (call != null) {
       hangingSinceMs = call.reached() ? Math.min(hangingSinceMs, call.dialledMs) : Long.MAX_VALUE;
-      mayHaveRestarted |= !refusedInWords;
       call.close();
       call = null;
     }
@@ -216,6 +218,7 @@ final class Redialer {
             ? Long.MIN_VALUE
             : nowMs + random.nextLong(SPARE_REST_MS / 2, SPARE_REST_MS * 3 / 2);
     if (link.equals(call)) {
+      mayHaveRestarted |= !refusedInWords;
       hangUp();
       hangingSinceMs = Long.MAX_VALUE;
       homeRefusedMs = home ? fromMs : FailureDetector.NEVER;

@@ -202,7 +202,7 @@ public final class Repair {
   /** Blocks come newest first, which does not suit a fold that waits for the oldest event. */
   private boolean wantsBlocks(AgentReplica agent, EntryRanges overdue) {
     long oldest = overdue.events().nextPresent(0);
-    return copy.takesBlocks(agent) && !LocalCopy.isAwaitedByFold(agent, oldest, oldest);
+    return copy.takesBlocks(agent) && !agent.isAwaitedByFold(oldest, oldest);
   }
 
   private boolean hasRoom(Draft draft) {

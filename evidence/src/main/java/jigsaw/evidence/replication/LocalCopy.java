@@ -14,7 +14,6 @@ import jigsaw.evidence.state.AgentReplica;
 import jigsaw.evidence.state.Replicas;
 import jigsaw.evidence.store.ShippedBlock;
 import jigsaw.evidence.store.format.EncodedBatch;
-import jigsaw.summary.SquadFold;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -179,12 +178,6 @@ public final class LocalCopy {
     return !agent.isContested() && !agent.squad.isDropped();
   }
 
-  /** Whether a fold here lacks some of these events. One that began from a snapshot lacks few. */
-  public static boolean isAwaitedByFold(AgentReplica agent, long first, long last) {
-    SquadFold fold = agent.squad.fold();
-    return fold != null && !fold.foldedEvents(agent.index).containsAll(first, last);
-  }
-
   /**
    * Records as durable a peer's block that has become held in this task, and is synced.
    *
@@ -193,7 +186,7 @@ public final class LocalCopy {
   public boolean settleBlock(AgentReplica agent, ShippedBlock block, Peer sender) {
     boolean isForFold =
         block.log() == LogKind.EVENTS
-            ? isAwaitedByFold(agent, block.first(), block.last())
+            ? agent.isAwaitedByFold(block.first(), block.last())
             : agent.squad.fold() != null;
     if (isForFold || !takesBlocks(agent)) {
       return false;

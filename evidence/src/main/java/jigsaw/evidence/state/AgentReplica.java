@@ -229,4 +229,10 @@ public final class AgentReplica {
   boolean isCurrentAt(Peer peer) {
     return durableAt.containsKey(peer) && !trailing.contains(peer);
   }
+
+  /** Whether a fold here lacks some of these events. One that began from a snapshot lacks few. */
+  public boolean isAwaitedByFold(long first, long last) {
+    SquadFold fold = squad.fold();
+    return fold != null && !fold.foldedEvents(index).containsAll(first, last);
+  }
 }

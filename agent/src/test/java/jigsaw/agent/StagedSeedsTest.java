@@ -68,6 +68,26 @@ class StagedSeedsTest {
     assertThat(rig.world.runUntil(() -> rig.acknowledged.contains(seq), 5000)).isTrue();
   }
 
+  /** Seed 22000300066. */
+  @Test
+  void aHandshakeThatHangsHasNoTimeToItselfOnceAnotherReplicaHasLetTheAgentIn() {
+    Rig rig = new Rig(1);
+    rig.work(6000);
+    List.of(0, 1, 2).forEach(node -> rig.world.machine(node).kill());
+    rig.idle(3000);
+    rig.squad.hanging.add(1);
+    rig.world.machine(1).restart();
+    assertThat(rig.world.runUntil(() -> rig.squad.links.size() > 2, 10_000)).isTrue();
+    rig.world.machine(0).restart();
+    assertThat(rig.world.runUntil(() -> rig.agent().linkCount() > 0, 2000)).isTrue();
+
+    rig.world.machine(0).kill();
+    rig.world.machine(2).restart();
+    long seq = rig.cross().seq();
+
+    assertThat(rig.world.runUntil(() -> rig.acknowledged.contains(seq), 5000)).isTrue();
+  }
+
   @Test
   @ExpectedToFail(
       value = "after a restart of all, the home's handshake has ten seconds to itself",

@@ -192,6 +192,11 @@ final class Redialer {
     spareRestUntilMs = Long.MIN_VALUE;
   }
 
+  /** Some replica has let the agent in, so the call under way is not behind a whole fleet's. */
+  void expectNoQueue() {
+    alone = false;
+  }
+
   void refused() {
     refusedInWords = true;
   }

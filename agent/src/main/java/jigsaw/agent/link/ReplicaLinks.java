@@ -200,6 +200,7 @@ final class ReplicaLinks implements ReplicaLink.Owner {
     boolean welcome = message instanceof ToAgent.Welcome;
     if (welcome) {
       redialerOf(link).succeeded();
+      redialers.forEach(Redialer::expectNoQueue);
       demand.onWelcome(Alarm.nowMs(loop) - link.dialledMs);
       ReplicaLink replaced = linkTo(link.node);
       if (replaced != null) {

@@ -26,6 +26,28 @@ The logs of those runs and of overloads showed three. Each now has a case in `Ta
 | A replica that was refilling took over from peers that were slow for a moment | It lacks their evidence, and a replica that folded took no stored blocks | The same. A fold that began from a snapshot also takes blocks |
 | Under overload, squads moved between equally busy nodes for a slow disk | A sync's time includes its thread's wait for a core | A standby that is far behind allows 2 s |
 
+## A drain
+
+A drain of one node in four failed on the quiet machine, with 10,000 agents on two cores a node: 11 Violations took over 5 s, and all cores were full from 2 s after the order. Every squad moved at once, and a learner gets even live evidence by repair.
+A drain now moves an eighth of the squads at a time, as a rebalance does. That is no whole cure, since a rebalance had waits of 9.5 s at that size too. Giving learners the stream was not tried.
+
+## Overload
+
+Three nodes of one core took 1.3 to 1.8 million events a second, and the judge passed runs of 1.1 and 1.4 times that. The generator cannot offer much more, so we took cores away instead, with 2 million events a second offered (seeds 8507 and 8508).
+
+| the nodes share | offered, against 0.6 million a second for each core | taken, million a second | note |
+|---|---|---|---|
+| three cores | 1.1 times | 1.0 to 1.8 | |
+| one core | 3.3 times | 0.1 to 0.3 | |
+| a third of a core | 10 times | about 0.01 | A squad had no acknowledgement for 19 s, which fails the run |
+| six cores, afterwards | | 3.7 | All was taken in the end, and no node had over 1,230 MiB |
+
+**So the rate does not stay level on starved nodes.** This is harder than the target's case, since a node's fixed costs then fill its share. On one core the stripes had only a third of it, and the compilers, the collector and the shard most of the rest.
+A seventh of the stripes' time went on comparing repeats, as agents moved between nodes that were equally behind.
+
+A count of why links ended showed 830 refusals by nodes that took their own stall for their peers' silence, which is mended. It also showed 2,700 calls by agents whose node had stalled for a second before it could say that it was behind.
+An agent cannot tell that from a jam, so those remain. They came in the first 15 s only.
+
 ## One model of health
 
 Within the squad tier, `OwnHealth` now measures a stripe, one method of `PeerHealth` lists every reason for a takeover, and `Timings` has their times and relations.
@@ -36,3 +58,6 @@ A starved shard had once logged that a peer's reports took far longer. That did 
 ## A short backlog stayed with a failing replica
 
 Seed 22000300068 waited 5.1 s for an acknowledgement. We had suspected `Uplink.requeue`. In fact a short backlog went on the live lane without being counted as live, so it was not copied to a healthier link, and waited for the stall's 5 s.
+
+Two more seeds met the 10 s that a handshake has to itself after a restart. That time no longer follows calls that were only unanswered, and it ends once any replica has let the agent in.
+After a real restart of all it stays. We thought of scaling it by the fleet's size, but a robot is told only its own row.

@@ -119,7 +119,9 @@ So we tried to give the compilers other shares. Each row is one restart of 3,000
 
 The main thread's own CPU varied by as much, so only the quick compiler alone shows a gain. It cannot be chosen for a start only: no flag that sets it can be changed later, and a method that a directive keeps from the optimising compiler stays so for good. None was adopted.
 
-**A wait that the script counts, and no cluster could shorten.** In two of those nine restarts one Violation took 10 and 14 s. Each needed an agent whose radio was jammed after the evidence was recorded and before that agent had a link again.
+**The goal is still missed.** Three new seeds of the script, cut to 50 s, had 6 of 154, none of 152 and 2 of 152 late. The worst took 5.7, 4.5 and 20 s, and the generator was about a second late. With the first seed of this work, before any change, 76 of 166 were late; the machine's load differed too.
+
+**Single long waits.** In two of the nine restarts above one Violation took 10 and 14 s. Each was shown when a jammed agent came back, so its radio seems to have been jammed before it had a link again. No cluster could shorten that. The 20 s also ended when an agent first sent the piece, and was not traced further.
 
 **Tried and dropped.** A start turns the journals into segments, so all recent evidence is then fetched by a worker. Reading the last segment on the loop might have saved one core-second, but then a cold disk could hold up live events, as `OldEvidenceTest` showed.
 

@@ -22,9 +22,6 @@ import jigsaw.wire.Placement;
 
 /** The steps that the control leader takes by itself, one revision at a time. */
 final class PlacementController {
-  /** Each moved replica costs its agents a new link and its newcomer a whole copy. */
-  private static final int SQUADS_FOR_EACH_MOVE_IN_A_STEP = 8;
-
   /** A revision, without its audit entry, and the order that explains it. */
   record Step(Order order, Outcome outcome) {}
 
@@ -46,9 +43,7 @@ final class PlacementController {
   private static Optional<Step> parting(Configuration current, Liveness liveness) {
     Placement placement = current.placement();
     int moves =
-        Math.max(
-            SQUADS_FOR_EACH_MOVE_IN_A_STEP,
-            placement.squadReplicas().size() / SQUADS_FOR_EACH_MOVE_IN_A_STEP);
+PlacementPlanner.unhurriedMoves(placement);
     return Growth.in(current)
         .filter(
             adding ->
@@ -204,7 +199,7 @@ final class PlacementController {
             .anyMatch(shard -> awaitsAMember(shard, placement, liveness))) {
       return Optional.empty();
     }
-    int moves = Math.ceilDiv(placement.squadReplicas().size(), SQUADS_FOR_EACH_MOVE_IN_A_STEP);
+    int moves = Math.ceilDiv(placement.squadReplicas().size(), PlacementPlanner.SQUADS_FOR_EACH_MOVE);
     Optional<Placement> next = PlacementPlanner.rebalance(current, live, liveness.full(), moves);
     return next.isPresent()
         ? step(

@@ -46,6 +46,34 @@ class PlacementControllerTest {
   }
 
   @Test
+  void aDrainMovesAnEighthOfTheSquadsAtATimeAndADeathAllAtOnce() {
+
+    Configuration first =
+        new Configuration(mission, PlacementPlanner.plan(mission, Fleets.nodes(4, 1), 2));
+    int squads = first.placement().squadReplicas().size();
+    now = first;
+    settleWithout(3);
+    assertThat(movingSquads()).hasSizeGreaterThan(Math.max(8, squads / 2));
+
+    now = first;
+    drain(3);
+    for (settleWithout(); now.placement().hasMoves(); settleWithout()) {
+      assertThat(movingSquads()).hasSizeLessThanOrEqualTo(Math.max(8, squads / 8));
+      int squad = movingSquads().getFirst();
+      Membership next = now.placement().membership(squad).advance();
+      now = now.withPlacement(now.placement().withMemberships(Map.of(squad, next)));
+    }
+    assertThat(now.placement().squadReplicas()).noneMatch(members -> members.contains(3));
+  }
+
+  private List<Integer> movingSquads() {
+    return now.placement().memberships().entrySet().stream()
+        .filter(entry -> entry.getValue().isMoving())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  @Test
   void aSquadLosesNoSecondReplicaUntilItsMoveHasEnded() {
     drain(old.get(0));
     drain(old.get(1));

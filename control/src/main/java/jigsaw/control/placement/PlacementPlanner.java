@@ -17,6 +17,9 @@ import jigsaw.wire.Placement;
 
 /** Decides where squads, shards and the control group run. The same input gives the same plan. */
 public final class PlacementPlanner {
+  /** Each moved replica costs its agents a new link and its newcomer a whole copy. */
+  public static final int SQUADS_FOR_EACH_MOVE = 8;
+
   public static final int MIN_NODES = 3;
 
   public static final int COPIES = 3;
@@ -127,7 +130,7 @@ public final class PlacementPlanner {
 
   /**
    * A goal for {@link Placement#movingTo}, in which live nodes take over all that a dead one held.
-   * Every other replica keeps its position. A squad that is moving already waits. Empty if nothing
+   * Every other replica keeps its position. A squad that is moving already waits, and so do most squads of a node that is only drained. Empty if nothing
    * can move.
    */
   public static Optional<Placement> replace(
@@ -141,8 +144,7 @@ public final class PlacementPlanner {
     Set<Integer> spares = takers(current, live, full);
     List<Placement.Node> nodes = NodeChanges.atTheirLastHosts(current);
     boolean ordered = NodeChanges.drained(current).contains(dead);
-    return goal(
-        placement,
+    List<List<Integer>> squads =
         new NodeLoads(nodes)
             .replace(
                 placement.squadReplicas(),
@@ -151,7 +153,10 @@ public final class PlacementPlanner {
                 dead,
                 live,
                 spares,
-                ordered),
+                ordered);
+    return goal(
+        placement,
+        live.contains(dead) ? someAtATime(placement, squads, dead) : squads,
         new NodeLoads(nodes)
             .replace(
                 groupsOf(placement),
@@ -161,6 +166,26 @@ public final class PlacementPlanner {
                 live,
                 spares,
                 ordered));
+  }
+
+  /** How many squads may move at once where no copy is missing, and so there is no hurry. */
+  public static int unhurriedMoves(Placement placement) {
+    return Math.max(SQUADS_FOR_EACH_MOVE, placement.squadReplicas().size() / SQUADS_FOR_EACH_MOVE);
+  }
+
+  /** Of a living leaver's squads, only those of the first unfinished group move. */
+  private static List<List<Integer>> someAtATime(
+      Placement placement, List<List<Integer>> goal, int leaver) {
+    int groupSize = unhurriedMoves(placement);
+    List<List<Integer>> next = new ArrayList<>(placement.squadReplicas());
+    boolean busy = false;
+    for (int squad = 0; squad < next.size() && !(busy && squad % groupSize == 0); squad++) {
+      busy |=
+          placement.membership(squad).leaver() == leaver
+              || !next.get(squad).equals(goal.get(squad));
+      next.set(squad, goal.get(squad));
+    }
+    return next;
   }
 
   /** The members of each shard, and last those of the control group. */

@@ -29,7 +29,8 @@ The logs of those runs and of overloads showed three. Each now has a case in `Ta
 ## A drain
 
 A drain of one node in four failed on the quiet machine, with 10,000 agents on two cores a node: 11 Violations took over 5 s, and all cores were full from 2 s after the order. Every squad moved at once, and a learner gets even live evidence by repair.
-A drain now moves an eighth of the squads at a time, as a rebalance does. That is no whole cure, since a rebalance had waits of 9.5 s at that size too. Giving learners the stream was not tried.
+A drain now moves an eighth of the squads at a time, as a rebalance does. In one pair of runs with 6,000 agents on a busy machine (seed 8509), the worst wait fell from 2,492 to 240 ms, and the drain took 20 s for 14. Only the first run had a profiler on.
+That is no whole cure, since a rebalance had waits of 9.5 s at that size too. Giving learners the stream was not tried.
 
 ## Overload
 
@@ -59,5 +60,5 @@ A starved shard had once logged that a peer's reports took far longer. That did 
 
 Seed 22000300068 waited 5.1 s for an acknowledgement. We had suspected `Uplink.requeue`. In fact a short backlog went on the live lane without being counted as live, so it was not copied to a healthier link, and waited for the stall's 5 s.
 
-Two more seeds met the 10 s that a handshake has to itself after a restart. That time no longer follows calls that were only unanswered, and it ends once any replica has let the agent in.
+Three more seeds met the 10 s that a handshake has to itself after a restart. That time no longer follows calls that were only unanswered, and it ends once any replica has let the agent in.
 After a real restart of all it stays. We thought of scaling it by the fleet's size, but a robot is told only its own row.

@@ -58,7 +58,10 @@ class StagedSeedsTest {
     rig.idle(100);
     long seq = rig.step().seq();
     rig.idle(3000);
+    List.of(1, 2).forEach(node -> rig.world.machine(node).kill());
+    rig.idle(8000);
     List.of(1, 2).forEach(node -> rig.world.network().cut(rig.robot.node(), node));
+    List.of(1, 2).forEach(node -> rig.world.machine(node).restart());
     rig.idle(10_000);
     rig.squad.hanging.add(0);
     rig.idle(2000);

@@ -42,8 +42,7 @@ final class PlacementController {
   /** Moves the squads of a region that is being added. It waits until all its nodes are up. */
   private static Optional<Step> parting(Configuration current, Liveness liveness) {
     Placement placement = current.placement();
-    int moves =
-PlacementPlanner.unhurriedMoves(placement);
+    int moves = PlacementPlanner.unhurriedMoves(placement);
     return Growth.in(current)
         .filter(
             adding ->
@@ -199,7 +198,8 @@ PlacementPlanner.unhurriedMoves(placement);
             .anyMatch(shard -> awaitsAMember(shard, placement, liveness))) {
       return Optional.empty();
     }
-    int moves = Math.ceilDiv(placement.squadReplicas().size(), PlacementPlanner.SQUADS_FOR_EACH_MOVE);
+    int moves =
+        Math.ceilDiv(placement.squadReplicas().size(), PlacementPlanner.SQUADS_FOR_EACH_MOVE);
     Optional<Placement> next = PlacementPlanner.rebalance(current, live, liveness.full(), moves);
     return next.isPresent()
         ? step(

@@ -72,7 +72,8 @@ final class Redialer {
 
   /**
    * Whether it has closed a call, as a node does that is starting. One that refuses in words keeps
-   * up with its handshakes, and a call that was not answered at all was more likely jammed.
+   * up with its handshakes. A call that is not answered at all was more likely jammed, and what
+   * came before it is then out of date.
    */
   private boolean mayHaveRestarted;
 
@@ -204,6 +205,7 @@ final class Redialer {
   void hangUp() {
     if (call != null) {
       hangingSinceMs = call.reached() ? Math.min(hangingSinceMs, call.dialledMs) : Long.MAX_VALUE;
+      mayHaveRestarted &= call.reached();
       call.close();
       call = null;
     }
@@ -223,8 +225,9 @@ final class Redialer {
             ? Long.MIN_VALUE
             : nowMs + random.nextLong(SPARE_REST_MS / 2, SPARE_REST_MS * 3 / 2);
     if (link.equals(call)) {
-      mayHaveRestarted |= !refusedInWords;
+      boolean hadRestarted = mayHaveRestarted;
       hangUp();
+      mayHaveRestarted = hadRestarted || !refusedInWords;
       hangingSinceMs = Long.MAX_VALUE;
       homeRefusedMs = home ? fromMs : FailureDetector.NEVER;
       calls = link.reached() ? 0 : calls;

@@ -130,8 +130,8 @@ public final class PlacementPlanner {
 
   /**
    * A goal for {@link Placement#movingTo}, in which live nodes take over all that a dead one held.
-   * Every other replica keeps its position. A squad that is moving already waits, and so do most squads of a node that is only drained. Empty if nothing
-   * can move.
+   * Every other replica keeps its position. A squad that is moving already waits, and so do most
+   * squads of a node that is only drained. Empty if nothing can move.
    */
   public static Optional<Placement> replace(
       Configuration current,

@@ -370,6 +370,8 @@ final class Stripe implements PeerChannels.Listener {
     }
     if (ticks % TICKS_PER_SWEEP == 0) {
       sessions.sweepInSlices();
+      channels.releaseBuffers();
+      logs.store().releaseBuffers();
     }
     ticks++;
   }

@@ -1,5 +1,6 @@
 package jigsaw.evidence.peer;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -34,7 +35,7 @@ public final class PeerChannels {
   private final class Channel {
     final Peer peer;
 
-    final List<ByteWriter> unsent = List.of(new ByteWriter(), new ByteWriter(), new ByteWriter());
+    final List<ByteWriter> unsent = Arrays.asList(new ByteWriter(), new ByteWriter(), new ByteWriter());
 
     Channel(int node) {
       peer = new Peer(node);
@@ -114,6 +115,13 @@ public final class PeerChannels {
   private void listChannels() {
     inOrder = List.copyOf(channels.values());
     peers = inOrder.stream().map(channel -> channel.peer).toList();
+  }
+
+  /** Gives back the memory that a burst of messages has taken. */
+  public void releaseBuffers() {
+    for (Channel channel : inOrder) {
+      channel.unsent.replaceAll(out -> out.size() == 0 ? new ByteWriter() : out);
+    }
   }
 
   public List<Peer> peers() {

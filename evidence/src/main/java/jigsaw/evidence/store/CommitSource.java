@@ -56,6 +56,13 @@ final class CommitSource implements GroupCommit.Source {
     return filling.recordBytes() + writingBytes;
   }
 
+  void releaseBuffers() {
+    if (unsyncedBytes() == 0) {
+      filling = new JournalFrame();
+      writing = new JournalFrame();
+    }
+  }
+
   void keepNextOffTheLoop() {
     loopIsBusy = filling.recordBytes() > 0;
   }

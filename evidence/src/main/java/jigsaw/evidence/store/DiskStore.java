@@ -242,6 +242,11 @@ public final class DiskStore implements EvidenceStore {
   }
 
   @Override
+  public void releaseBuffers() {
+    source.releaseBuffers();
+  }
+
+  @Override
   public long syncWaitMicros() {
     return commits.longestWaitMicros();
   }

@@ -136,6 +136,9 @@ public interface EvidenceStore extends EventSource, AutoCloseable {
   /** Free space on the store's disk, as last measured. Cheap. */
   long freeBytes();
 
+  /** Gives back the memory that a burst of appends has taken, unless more are under way. */
+  void releaseBuffers();
+
   /** Stops background work. What is not synced may be lost. */
   @Override
   void close();

@@ -38,6 +38,7 @@ final class TestLink implements Link.Handler {
   long hotRules;
   ToAgent.Hint hint = ToAgent.Hint.NONE;
   long easedRules;
+  long markerSpreadMs;
   final List<ToAgent.News> news = new ArrayList<>();
   final List<ToAgent.Sighted> sightings = new ArrayList<>();
   boolean closed;
@@ -128,6 +129,7 @@ final class TestLink implements Link.Handler {
         hotRules = told.rules();
       }
       case ToAgent.Ease ease -> easedRules = ease.rules();
+      case ToAgent.Spread spread -> markerSpreadMs = spread.spreadMs();
       case ToAgent.Sighted seen -> sightings.add(seen);
       case ToAgent.News told -> news.add(told);
       case ToAgent.Holdings told -> holdings = told;

@@ -274,6 +274,7 @@ final class ReplicaLink implements Link.Handler {
           ToAgent.Nudge _,
           ToAgent.Sighted _,
           ToAgent.News _,
+          ToAgent.Spread _,
           ToAgent.Refused _ -> {}
     }
     owner.heard(this, message);

@@ -85,6 +85,7 @@ public final class Uplink {
   private final Loop loop;
   private final SpooledLog log;
   private final @Nullable Shelf shelf;
+  private long markerSpreadMs = Timings.LEAST_MARKER_SPREAD_MS;
   private final Listener listener;
   private final ReplicaLinks links;
   private final Backlog backlog;
@@ -238,6 +239,11 @@ public final class Uplink {
   /** Notes an event's urgency, which decides its turn if it ends up in the backlog. */
   public void flag(long seq, Urgency urgency) {
     backlog.flag(seq, urgency);
+  }
+
+  /** Over how long the fleet spreads its markers, as a node has last said. */
+  public long markerSpreadMs() {
+    return markerSpreadMs;
   }
 
   /** Notes that the event is part of a stay in a cell, for the same purpose. */
@@ -472,6 +478,8 @@ public final class Uplink {
           listener.relinked();
         }
         case ToAgent.Upgrade upgrade -> listener.granted(upgrade.version());
+        case ToAgent.Spread spread ->
+            markerSpreadMs = Math.min(spread.spreadMs(), Timings.MOST_MARKER_SPREAD_MS);
         case ToAgent.News news -> {
           listener.heard(news);
           return;

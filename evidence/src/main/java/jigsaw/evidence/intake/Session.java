@@ -133,6 +133,15 @@ public final class Session {
     granted = grantable();
     send(new ToAgent.Welcome(granted, stripe.loop().wallMs(), grant()));
     tellPace();
+    tellSpread();
+  }
+
+  private void tellSpread() {
+    long spreadMs =
+        Timings.markerSpreadMs(stripe.mission().agents().size(), stripe.mission().windowMs());
+    if (version >= FromAgent.VERSION && spreadMs > Timings.LEAST_MARKER_SPREAD_MS) {
+      send(new ToAgent.Spread(spreadMs));
+    }
   }
 
   /** A version is granted only once every node can take what it allows. */

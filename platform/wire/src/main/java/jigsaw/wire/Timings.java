@@ -165,10 +165,11 @@ public final class Timings {
   /** A crowd that stays is proved anew by a window's first events, which markers must not delay. */
   public static final long MARKER_LEAST_DELAY_MS = 100;
 
-  private static final long LEAST_MARKER_SPREAD_MS = 500;
+  /** An agent keeps to this until a node tells it of a wider spread. */
+  public static final long LEAST_MARKER_SPREAD_MS = 500;
 
   /** The Clears follow the last marker, and are due 2 s after the window's end. */
-  private static final long MOST_MARKER_SPREAD_MS = 1000;
+  public static final long MOST_MARKER_SPREAD_MS = 1000;
 
   private static final long MARKERS_PER_MS = 15;
 

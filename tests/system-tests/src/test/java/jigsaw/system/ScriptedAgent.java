@@ -208,6 +208,7 @@ final class ScriptedAgent {
           case ToAgent.Hint _,
               ToAgent.Upgrade _,
               ToAgent.Ease _,
+              ToAgent.Spread _,
               ToAgent.Sighted _,
               ToAgent.News _,
               ToAgent.Expired _,

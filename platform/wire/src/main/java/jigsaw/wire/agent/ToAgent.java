@@ -40,6 +40,7 @@ public sealed interface ToAgent {
   int UPGRADE = 0x32;
   int DEMANDING_HINT = 0x33;
   int NEWS = 0x35;
+  int SPREAD = 0x36;
 
   byte[] encode();
 
@@ -62,6 +63,7 @@ public sealed interface ToAgent {
           case HINT -> new Hint(in.varint());
           case DEMANDING_HINT -> Hint.readWithDemands(in);
           case EASE -> new Ease(in.varint());
+          case SPREAD -> new Spread(in.varint());
           case SIGHTED -> new Sighted(in.index(), in.index(), in.text(), in.index(), in.varint());
           case NEWS -> new News(in.index(), in.index(), in.text(), in.index(), PlaceNews.read(in));
           case PONG -> new Pong(Pong.NO_TIME);
@@ -446,6 +448,14 @@ public sealed interface ToAgent {
     @Override
     public byte[] encode() {
       return new ByteWriter(8).u8(PACE).varint(lagMs).bool(cutOff).toBytes();
+    }
+  }
+
+  /** Says over how long a large fleet spreads its markers. A robot does not know the fleet's size. */
+  record Spread(long spreadMs) implements ToAgent {
+    @Override
+    public byte[] encode() {
+      return new ByteWriter(8).u8(SPREAD).varint(spreadMs).toBytes();
     }
   }
 

@@ -92,6 +92,7 @@ class ProtocolExamplesTest {
           Map.entry("hint", new ToAgent.Hint(0b100)),
           Map.entry("demanding hint", new ToAgent.Hint(0, Map.of(1, 3L))),
           Map.entry("ease", new ToAgent.Ease(0b111)),
+          Map.entry("spread", new ToAgent.Spread(1000)),
           Map.entry("sighted", new ToAgent.Sighted(0, 0, "site-412", 1, T)),
           Map.entry(
               "moved",

@@ -593,10 +593,11 @@ public final class Control implements Administration, Start {
   }
 
   private void learn(Configuration told) {
-    Configuration next = RegionSplit.forNode(peers.self(), current, told).orElse(current);
-    if (next.revision() <= current.revision()) {
+    Configuration own = RegionSplit.forNode(peers.self(), current, told).orElse(current);
+    if (own.revision() <= current.revision()) {
       return;
     }
+    Configuration next = own.sharingMissionWith(current);
     Restores.misfit(current, next)
         .or(() -> FormatSetting.misfit(FormatSetting.of(next)))
         .ifPresent(misfit::complete);

@@ -61,6 +61,22 @@ class ControlTest {
   }
 
   @Test
+  void anOrderThatLeavesTheMissionAloneKeepsItsVeryObjectOnEveryNode() {
+    Mission before = on(0).current().mission();
+    var _ =
+        on(3)
+            .commit(
+                new Order("id", "ann", "note", "a test"),
+                (current, _) -> new Outcome(current.withSetting("a", "b"), List.of("a")));
+    world.runFor(3000);
+
+    for (Control control : controls.values()) {
+      assertThat(control.current().settings()).containsKey("a");
+      assertThat(control.current().mission()).isSameAs(before);
+    }
+  }
+
+  @Test
   void ordersFromAnyNodeCommitOnceEachThoughTheLeaderDies() {
     int dead = leader();
     List<CompletableFuture<AuditEntry>> results = new ArrayList<>();

@@ -61,6 +61,14 @@ public record Configuration(
     return new Configuration(revision, next, placement, settings, keys, plans, audit, regionMap);
   }
 
+  /**
+   * The same, with the other's very mission if that is equal. Much is worked out anew for each
+   * mission object, and placements change by the dozen while squads move.
+   */
+  public Configuration sharingMissionWith(Configuration other) {
+    return mission.equals(other.mission) ? withMission(other.mission) : this;
+  }
+
   public Configuration withPlacement(Placement next) {
     return new Configuration(revision, mission, next, settings, keys, plans, audit, regionMap);
   }

@@ -114,6 +114,7 @@ public final class Agent {
             mission,
             log,
             group.clockMs(),
+            uplink::markerSpreadMs,
             group.robotClock().isOfGateway(),
             this::markEndedWindows);
     markerSigner =

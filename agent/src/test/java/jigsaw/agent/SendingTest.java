@@ -76,6 +76,23 @@ class SendingTest {
   }
 
   @Test
+  void aRobotOfALargeFleetSpreadsItsMarkersAsItsNodeSays() {
+    rig.work(25_000);
+    long narrowMs = lastMarkersDelayMs() - Timings.MARKER_LEAST_DELAY_MS;
+    squad.links.forEach(link -> link.send(new ToAgent.Spread(1000).encode()));
+    rig.work(20_000);
+
+    assertThat(narrowMs).isGreaterThan(100);
+    assertThat(lastMarkersDelayMs() - Timings.MARKER_LEAST_DELAY_MS)
+        .isBetween(2 * narrowMs - 60, 2 * narrowMs);
+  }
+
+  private long lastMarkersDelayMs() {
+    long window = squad.markers.lastKey();
+    return squad.markerArrivalsMs.getOrDefault(window, 0L) - Rig.MISSION.endOf(window);
+  }
+
+  @Test
   void aMarkerThatMayProveACrowdDoesNotWaitForTheSpread() {
     rig.inCell = true;
     rig.work(9000);

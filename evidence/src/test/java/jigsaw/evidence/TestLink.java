@@ -38,7 +38,6 @@ final class TestLink implements Link.Handler {
   long hotRules;
   ToAgent.Hint hint = ToAgent.Hint.NONE;
   long easedRules;
-  long markerSpreadMs;
   final List<ToAgent.News> news = new ArrayList<>();
   final List<ToAgent.Sighted> sightings = new ArrayList<>();
   boolean closed;
@@ -129,7 +128,7 @@ final class TestLink implements Link.Handler {
         hotRules = told.rules();
       }
       case ToAgent.Ease ease -> easedRules = ease.rules();
-      case ToAgent.Spread spread -> markerSpreadMs = spread.spreadMs();
+      case ToAgent.Spread _ -> {}
       case ToAgent.Sighted seen -> sightings.add(seen);
       case ToAgent.News told -> news.add(told);
       case ToAgent.Holdings told -> holdings = told;

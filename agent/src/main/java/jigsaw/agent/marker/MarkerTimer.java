@@ -30,6 +30,7 @@ public final class MarkerTimer {
   private final Mission mission;
   private final SpooledLog log;
   private final LongSupplier clockMs;
+  private final LongSupplier spreadMs;
   private final boolean inGateway;
   private final Alarm alarm;
 
@@ -46,11 +47,13 @@ public final class MarkerTimer {
       Mission mission,
       SpooledLog log,
       LongSupplier clockMs,
+      LongSupplier spreadMs,
       boolean inGateway,
       Runnable look) {
     this.mission = mission;
     this.log = log;
     this.clockMs = clockMs;
+    this.spreadMs = spreadMs;
     this.inGateway = inGateway;
     alarm = new Alarm(loop, look);
     turn = random.nextLong(TURNS);
@@ -92,8 +95,7 @@ public final class MarkerTimer {
       awaitsLine = inGateway;
       alarm.ringWithin(awaitsLine ? CLOCK_CHECK_MS : RETRY_MS);
     } else if (log.nextWindow() <= log.lastWindow()) {
-      long spreadMs = Timings.markerSpreadMs(mission.agents().size(), mission.windowMs());
-      long delayMs = Timings.MARKER_LEAST_DELAY_MS + spreadMs * turn / TURNS;
+      long delayMs = Timings.MARKER_LEAST_DELAY_MS + spreadMs.getAsLong() * turn / TURNS;
       // Under a sealed off the next marker is far away, unless an event breaks the promise.
       long dueInMs = mission.endOf(mission.windowOf(nowMs)) + (inCrowd ? 0 : delayMs) - nowMs;
       long previousDueInMs = dueInMs - mission.windowMs();

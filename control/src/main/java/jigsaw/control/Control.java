@@ -593,11 +593,11 @@ public final class Control implements Administration, Start {
   }
 
   private void learn(Configuration told) {
-    Configuration own = RegionSplit.forNode(peers.self(), current, told).orElse(current);
-    if (own.revision() <= current.revision()) {
+    Configuration next =
+        RegionSplit.forNode(peers.self(), current, told).orElse(current).sharingMission(current);
+    if (next.revision() <= current.revision()) {
       return;
     }
-    Configuration next = own.sharingMissionWith(current);
     Restores.misfit(current, next)
         .or(() -> FormatSetting.misfit(FormatSetting.of(next)))
         .ifPresent(misfit::complete);
@@ -610,10 +610,8 @@ public final class Control implements Administration, Start {
     // The copy only shortens a start, so a slow disk must not hold up what follows from the order.
     diskWorker.execute(() -> file.store(current));
     gossip.follow(next);
-    LOG.info(
-        "Following mission version {} and placement {}",
-        next.mission().version(),
-        next.placement().version());
+    int version = next.mission().version();
+    LOG.info("Following mission version {} and placement {}", version, next.placement().version());
     notices.forEach(Runnable::run);
     confirmations.forEach(Confirmation::advance);
     seat.update();

@@ -65,7 +65,7 @@ public record Configuration(
    * The same, with the other's very mission if that is equal. Much is worked out anew for each
    * mission object, and placements change by the dozen while squads move.
    */
-  public Configuration sharingMissionWith(Configuration other) {
+  public Configuration sharingMission(Configuration other) {
     return mission.equals(other.mission) ? withMission(other.mission) : this;
   }
 

@@ -1,7 +1,7 @@
 package jigsaw.evidence.peer;
 
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -35,7 +35,8 @@ public final class PeerChannels {
   private final class Channel {
     final Peer peer;
 
-    final List<ByteWriter> unsent = Arrays.asList(new ByteWriter(), new ByteWriter(), new ByteWriter());
+    final List<ByteWriter> unsent =
+        Arrays.asList(new ByteWriter(), new ByteWriter(), new ByteWriter());
 
     Channel(int node) {
       peer = new Peer(node);

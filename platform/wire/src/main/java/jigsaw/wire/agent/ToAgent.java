@@ -451,7 +451,9 @@ public sealed interface ToAgent {
     }
   }
 
-  /** Says over how long a large fleet spreads its markers. A robot does not know the fleet's size. */
+  /**
+   * Says over how long a large fleet spreads its markers. A robot does not know the fleet's size.
+   */
   record Spread(long spreadMs) implements ToAgent {
     @Override
     public byte[] encode() {

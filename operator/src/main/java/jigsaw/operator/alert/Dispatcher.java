@@ -2,8 +2,6 @@ package jigsaw.operator.alert;
 
 import java.io.IOException;
 import java.net.ConnectException;
-import java.net.NoRouteToHostException;
-import java.net.http.HttpTimeoutException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -414,14 +412,9 @@ public final class Dispatcher {
     }
   }
 
-  /** The client wraps a timeout and a missing route in the same exception as a closed port. */
+  /** A closed port shows that the node is down. A timeout or a missing route does not. */
   private static boolean wasRefused(Exception failure) {
-    List<Throwable> causes =
-        Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause).toList();
-    return causes.stream().anyMatch(ConnectException.class::isInstance)
-        && causes.stream()
-            .noneMatch(
-                one ->
-                    one instanceof HttpTimeoutException || one instanceof NoRouteToHostException);
+    return Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+        .anyMatch(ConnectException.class::isInstance);
   }
 }

@@ -60,6 +60,12 @@ Writing the archive takes 10 to 13 s of CPU, at the lowest priority. It is anoth
 What remains is spread over class initialisers: the JVM 0.35 s, arguments and logging 0.3, TLS 0.3, the mission and its decider 0.4,
 peers' handshakes and two elections 1.0, with the HTTP server starting beside them.
 
+## What the compiler still does under load
+
+In 0.8.0 the optimising compiler is the largest single cause in a short run, at 0.3 to 0.4 cores. A log of its work, with 5,000 agents and a rehearsal, shows a passing cost and no loop:
+it made 5.1 MB of code in the first ten seconds of load, 1.7 in the fifth ten and 0.6 in the tenth, and compiled code was abandoned under 200 times in 100 s. Two thirds was the product's own code, led by the evidence tier.
+Keeping it away from Jetty, Jackson and the JDK's TLS would save a fifth at most, and slow long answers, so that was not tried.
+
 ## The generator
 
 With the nodes warm, nearly every slow wait had late lines in it. On four cores the generator takes 2.7 to 3.0 of them, in a flat profile of cache

@@ -87,6 +87,22 @@ Of what is left, the agents' loop takes 0.56 cores and the MQTT client 0.43. The
 
 ## A link for each agent, or one for all
 
-Only the first was built. In the profile above, everything outside the handling of messages, which includes all 4,000 links, is under a fifth of the loop's samples, or about 0.1 cores.
-That is the most that one shared link could save the gateway, against a second protocol with its own credit, failover and proof of keys. So each agent keeps its links.
-The other cost is two sockets for each robot at the nodes, which is the same as without a gateway.
+Both were built; the shared link is `experiments/agents-on-one-link`. It numbers each agent's frames, gives each its own binding to sign, and has one connection for each node and stripe.
+One pair of runs, with 2,000 robots and seed 5, on a busy machine. Every verdict was right in both.
+
+| | gateway, cores | its MiB | nodes, cores | from publishing: median; p99, ms |
+|---|---|---|---|---|
+| a link for each agent | 1.16 | 966 | 1.03 | 23; 1,876 |
+| one for all | 1.05 | 904 | 1.14 | 53; 3,250 |
+
+The gateway saves the tenth of a core that a profile had predicted. The nodes lose as much, probably because a shared link carries urgent frames too and so cannot be polled.
+An urgent frame also waits behind other robots' routine ones, and one lost packet holds up all. So each agent keeps its links, and the protocol stays one. The price is two sockets for each robot at the nodes, as without a gateway.
+
+## Later runs
+
+With a node's compiler options and compact object headers the gateway took 0.98 cores and 690 MiB, against 1.20 and 890 in the run before. That run also had its heap at full size from the start and a soft limit on it, which the launcher does not give.
+From the broker's delivery of a probe, its waits were 16 ms at the median and 58 at p99, of which 6 and 38 passed before the agent had the line, and 3 and 18 in the spool. On a calmer machine, before those options, the whole wait was 11 and 33 ms.
+
+**On the quiet benchmark machine the same load fails,** in all four runs so far, with either kind of link. The gateway says that messages keep arriving 0.5 to 1.2 s after their stamps, so it rightly holds them and the windows stay Unknown.
+The first `blind` came 43 s into the mission in two runs, which fits a minute after the first message, so the delay is probably there from the start. It is not traced. The broker takes 0.6 of its one thread on our own machine, and may be full on that one; or the gateway, which does more for a held line, never works off its cold start.
+The script now prints the broker's and the gateway's CPU last, which will tell the two apart.

@@ -45,3 +45,5 @@ A change for speed had raised a shard's entries between snapshots from 2,000 to 
 That reached back to the day of the large entries. It passed twice here, and failed in CI with 39.8 MB against a bound of 39.3. The next run here failed too, with 39.5 against 38.9.
 
 It was a real loss of a bound, and no fault of the check: no snapshot can follow another sooner than that tenth, so the limit of 32 MiB on the log was four times as loose. The number is 2,000 again, and the test is unchanged.
+
+Six runs then passed, some with only 0.5 MB to spare. Heap dumps put up to 0.7 MB of the growth in the buffers of the journal and of peers, which stayed at their high marks. A stripe now gives those back every four seconds.

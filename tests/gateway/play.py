@@ -274,14 +274,20 @@ def main() -> int:
             (pair.site, window): at_ms for pair in pairs for window, at_ms in pair.breaches.items()
         }
         waits = waits_ms(published, feed.timed_violations(), starts_ms)
+        figures = []
         if not waits:
             wrong.append("the feed showed no Violation")
         elif probes:
-            print(f"gateway: {cores[0]:.2f} cores, {peak_mib(gateway)} MiB at most")
-            print(f"broker: {cores[1]:.2f} of its one core; nodes: {sum(cores[2:]):.2f} cores")
-            print("from publishing to the operator,", describe(waits))
-            waits = waits_ms(delivered_ms(probes), feed.timed_violations(), starts_ms)
-            print("from the broker's delivery,", describe(waits))
+            delivered = waits_ms(delivered_ms(probes), feed.timed_violations(), starts_ms)
+            figures += [
+                f"from publishing to the operator, {describe(waits)}",
+                f"from the broker's delivery, {describe(delivered)}",
+            ]
+        if probes:
+            figures += [
+                f"gateway: {cores[0]:.2f} cores, {peak_mib(gateway)} MiB at most",
+                f"broker: {cores[1]:.2f} of its one core; nodes: {sum(cores[2:]):.2f} cores",
+            ]
     finally:
         if feed:
             feed.stop()
@@ -290,12 +296,11 @@ def main() -> int:
         gateway.stop()
         broker.stop()
         cluster.down()
-    if not wrong:
-        print("Every verdict is right.")
-        return 0
-    print(*wrong[:12], "The gateway's last words:", *gateway.said().splitlines()[-4:], sep="\n")
-    print(f"{len(wrong)} wrong")
-    return 1
+    if wrong:
+        said = gateway.said().splitlines()[-4:]
+        print(*wrong[:12], "The gateway's last words:", *said, sep="\n")
+    print(*figures, f"{len(wrong)} wrong" if wrong else "Every verdict is right.", sep="\n")
+    return 1 if wrong else 0
 
 
 if __name__ == "__main__":

@@ -2,6 +2,7 @@ package jigsaw.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import jigsaw.api.feed.Feed;
@@ -10,6 +11,9 @@ import jigsaw.core.verdict.Answer;
 import jigsaw.host.sim.World;
 import jigsaw.shard.state.WindowStarts;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A breach that carries on into the next window. Times are virtual. */
 class WindowStartTest {
@@ -42,6 +46,35 @@ class WindowStartTest {
     assertThat(feeds).allMatch(this::showsNextWindow);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {10, 9, 5})
+  void aLeaderThatDiesInThatMomentMakesItNeitherEarlyNorDouble(long beforeMs) {
+    List<List<Feed.Item>> feeds = new ArrayList<>(breakRuleUnder(Release.current().newestFormat()));
+
+    runTo(startMs - beforeMs);
+    int leader = cluster.leader();
+    feeds.remove(leader);
+    world.machine(leader).kill();
+    runTo(startMs - 1);
+    assertThat(feeds).noneMatch(this::showsNextWindow);
+    runTo(startMs + 900);
+    assertThat(feeds)
+        .allSatisfy(feed -> assertThat(feed).filteredOn(this::isOfNextWindow).hasSize(1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, -3000", "0, 3000", "1, -40", "1, 40"})
+  void aStepOfOneMembersClockMakesItNeitherEarlyNorLate(int afterLeader, long stepMs) {
+    List<List<Feed.Item>> feeds = breakRuleUnder(Release.current().newestFormat());
+
+    runTo(startMs - 20);
+    world.machine((cluster.leader() + afterLeader) % 3).stepClock(stepMs);
+    runTo(startMs - 1);
+    assertThat(feeds).noneMatch(this::showsNextWindow);
+    runTo(startMs + WindowStarts.LEAD_MS);
+    assertThat(feeds).allMatch(this::showsNextWindow);
+  }
+
   /** Returns each member's own feed. */
   private List<List<Feed.Item>> breakRuleUnder(int format) {
     Release release = new Release("test", format);
@@ -61,8 +94,10 @@ class WindowStartTest {
   }
 
   private boolean showsNextWindow(List<Feed.Item> feed) {
-    return feed.stream()
-        .map(Feed.Item::verdict)
-        .anyMatch(record -> record.answer() == Answer.VIOLATION && record.toMs() > startMs);
+    return feed.stream().anyMatch(this::isOfNextWindow);
+  }
+
+  private boolean isOfNextWindow(Feed.Item item) {
+    return item.verdict().answer() == Answer.VIOLATION && item.verdict().toMs() > startMs;
   }
 }

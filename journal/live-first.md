@@ -103,7 +103,10 @@ So the last column counts only the time after the last named piece was durable, 
 **So the target is still missed as the script counts it,** and no run has shown what a generator with enough cores would give. The shard's own part seems to have fallen, but the seeds and the machine's load differ.
 The leader's state thread takes a third of what the starved node gets. Putting its work off would help here, but on a node that is simply busy it is a fiftieth of the load, so that was not built.
 
-The first run of 11032 also failed the judge with `FEED_GAP`: 72,407 final verdicts were not in the reader's feed. Its files were not kept, the second run did not repeat it, and the cause is unknown.
+The first run of 11032 also failed the judge with `FEED_GAP`: 72,407 final verdicts were not in the reader's feed. Its files were not kept, and the second run did not repeat it.
+An independent tester (a model) ran that seed again, and read the stored feed from its start with and without the later fix in `Ledger.feedFrom`, which reads a bundle's base once for a page.
+Without it, the reader still lacked 90,786 of 113,541 decided windows after 32 s, from the mission's start on. With it, the reader was at the end after 9 s.
+So the likely cause is the benchmark's late reader, which has 30 s, and not a loss. The benchmark now says when a reader has not reached the end.
 
 ## Not built
 

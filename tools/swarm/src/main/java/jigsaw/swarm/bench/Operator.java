@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import jigsaw.client.ClusterClient;
@@ -138,8 +139,12 @@ public final class Operator implements AutoCloseable {
     }
   }
 
-  /** The feed as it was followed live, and as a second reader gets it now from the start. */
-  public List<List<Run.Seen>> feeds() throws InterruptedException {
+  /**
+   * The feed as it was followed live, and as a second reader gets it now from the start. It tells
+   * of each reader that did not get to the end in time, since the judge cannot tell the gaps in
+   * such a feed from records that were lost.
+   */
+  List<List<Run.Seen>> feeds(Consumer<String> progress) throws InterruptedException {
     Cursor end = client.now();
     Map<FeedSubscription, Cursor> ends = new HashMap<>();
     liveReaders.forEach((local, reader) -> ends.put(reader, local.now()));
@@ -153,6 +158,17 @@ public final class Operator implements AutoCloseable {
           && System.currentTimeMillis() < giveUpMs) {
         Thread.sleep(RETRY_MS);
       }
+      ends.forEach(
+          (reader, itsEnd) -> {
+            if (!reader.cursor().covers(itsEnd)) {
+              progress.accept(
+                  "a %s reader of the feed was still at %s, and the end was %s"
+                      .formatted(
+                          reader.equals(late) ? "late" : "live",
+                          reader.cursor().text(),
+                          itsEnd.text()));
+            }
+          });
     }
     for (Unread one = unread.poll(); one != null; one = unread.poll()) {
       liveFeed.add(new Run.Seen(one.atMs, renumbered(one.verdict, one.names)));

@@ -46,7 +46,8 @@ record RunAnalysis(Judgement judgement, IngestRates ingestRates, List<String> pr
     Workload workload = scenario.workload();
     progress.accept("reading the final verdicts");
     List<Verdict> finals = operator.finalVerdicts(scenario.neverHeard(), options.overload());
-    List<List<Run.Seen>> feeds = operator.feeds();
+    progress.accept("reading the feed again");
+    List<List<Run.Seen>> feeds = operator.feeds(progress);
     List<String> problems =
         new ArrayList<>(options.regainsCopies() ? operator.awaitFullCopies() : List.of());
     // Its threads would go on calling nodes that are no longer needed.

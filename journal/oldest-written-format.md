@@ -14,6 +14,7 @@ They also hid the users' path from the tests: a unit test ran at format 2 unless
 | **Leave the stored number, and write at least format 3** | Chosen. It is what each node did during a finalize, which "may come at any moment, on each node at its own" |
 
 A node of 0.6.0 could misread that. So a node whose stored format is 2 asks the others for their releases at its start, and stops if one is too old. Its data is marked as format 3, which 0.6.0 refuses.
+It first asked once, for two seconds, which can be over before its links are up. It now asks until every node has answered.
 One gate stays, by the stored number: a region's split must come out the same on both sides, and one side may have made it under an earlier release.
 
 ## Checks that changed

@@ -85,8 +85,12 @@ final class ReleaseSurvey {
 
   /** Asks every region's nodes. It fails if a region is away. */
   CompletableFuture<List<NodeRelease>> ofCluster(int bindToFormat) {
-    return joined(
-        Stream.concat(Stream.of(ofRegion(bindToFormat)), ofEachOtherRegion(bindToFormat)));
+    return joined(ofEachRegion(bindToFormat));
+  }
+
+  /** The same, with each region's answer apart. */
+  Stream<CompletableFuture<List<NodeRelease>>> ofEachRegion(int bindToFormat) {
+    return Stream.concat(Stream.of(ofRegion(bindToFormat)), ofEachOtherRegion(bindToFormat));
   }
 
   /** Asks the other regions' nodes. A region that is away is left out. */
@@ -107,7 +111,7 @@ final class ReleaseSurvey {
                             RegionMessages.parse(RegionReleases.parser(), answer).getNodesList()));
   }
 
-  private static CompletableFuture<List<NodeRelease>> joined(
+  static CompletableFuture<List<NodeRelease>> joined(
       Stream<CompletableFuture<List<NodeRelease>>> parts) {
     return parts.reduce(
         CompletableFuture.completedFuture(List.of()),

@@ -28,6 +28,8 @@ public final class Upgrades {
   /** A node that is unconfirmed for so long may be unable to read the configuration. */
   private static final long UNCONFIRMED_MICROS = 10_000_000;
 
+  private static final long ASK_AGAIN_MICROS = 250_000;
+
   private final Release release = Release.current();
   private final Loop loop;
   private final Control control;
@@ -53,7 +55,7 @@ public final class Upgrades {
     survey = new ReleaseSurvey(host, loop, peers, regions, control::current, this::answer);
     control.subscribe(loop, latest -> follow(FormatSetting.of(latest)));
     loop.execute(this::askIfUnconfirmed);
-    if (FormatSetting.of(control.current()) < Release.OLDEST_WRITTEN_FORMAT) {
+    if (predatesOldestWritten()) {
       loop.execute(this::stopBesideOlderNodes);
     }
   }
@@ -126,11 +128,30 @@ public final class Upgrades {
     }
   }
 
-  /** Such a node could misread what this one tells it. */
+  /**
+   * Such a node could misread what this one tells it. The links may not be up at the first asking,
+   * so it asks until every node has answered.
+   */
   private void stopBesideOlderNodes() {
-    for (var asked : List.of(survey.ofRegion(0), survey.ofOtherRegions())) {
+    List<CompletableFuture<List<NodeRelease>>> regions = survey.ofEachRegion(0).toList();
+    for (var asked : regions) {
       var _ = asked.thenAccept(nodes -> nodes.forEach(this::stopBesideIfOlder));
     }
+    var _ =
+        ReleaseSurvey.joined(regions.stream())
+            .whenCompleteAsync(
+                (nodes, away) -> {
+                  if (predatesOldestWritten()
+                      && (away != null
+                          || nodes.stream().anyMatch(one -> one.getRelease().isEmpty()))) {
+                    loop.schedule(ASK_AGAIN_MICROS, this::stopBesideOlderNodes);
+                  }
+                },
+                loop);
+  }
+
+  private boolean predatesOldestWritten() {
+    return FormatSetting.of(control.current()) < Release.OLDEST_WRITTEN_FORMAT;
   }
 
   private void stopBesideIfOlder(NodeRelease node) {

@@ -11,6 +11,8 @@ import jigsaw.control.admin.Outcome;
 import jigsaw.core.bytes.Release;
 import jigsaw.host.sim.World;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Programs that do not read each other's formats never run together. */
 class LaterFormatTest {
@@ -38,8 +40,9 @@ class LaterFormatTest {
         .allMatch(control -> FormatSetting.of(control.current()) < later);
   }
 
-  @Test
-  void aNodeStopsBesideOneThatCannotReadWhatItWrites() {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 8000})
+  void aNodeStopsBesideOneThatCannotReadWhatItWrites(long unheardMs) {
     ThreeRegions regions = ThreeRegions.unfinalized();
     regions.world.runFor(5000);
     assertThat(regions.node("n1").control().misfit()).isNotDone();
@@ -52,6 +55,9 @@ class LaterFormatTest {
     regions.machine("n2").disk().wipe();
     regions.machine("n2").restart();
     regions.machine("n1").restart();
+    regions.world.network().isolate(regions.machine("n2").node());
+    regions.world.runFor(unheardMs);
+    regions.world.network().heal();
     regions.world.runFor(10_000);
 
     assertThat(regions.node("n1").control().misfit().getNow(""))

@@ -1,7 +1,6 @@
 package jigsaw.core.scope;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -114,7 +113,8 @@ public final class Territory {
             Math.min(box.north(), Geo.FULL_TURN / 4),
             box.west(),
             Math.min(box.east(), box.west() + Geo.FULL_TURN));
-    search(onEarth, part, candidates(Disc.around(onEarth)), MOST_QUARTERINGS, found);
+    Candidate[] candidates = candidates(Disc.around(onEarth)).toArray(Candidate[]::new);
+    new Search(part, candidates, found).within(onEarth, candidates.length, MOST_QUARTERINGS);
     return found;
   }
 
@@ -140,39 +140,70 @@ public final class Territory {
         .toList();
   }
 
-  private static void search(
-      Box box, Distance part, List<Candidate> candidates, int quarterings, Set<String> found) {
-    Disc around = Disc.around(box);
-    if (part.metresFrom(around.latE7(), around.lonE7()) > around.radiusM()) {
-      return;
+  /**
+   * Quarters a box until each part is nearest to one region. It runs for every agent of a region
+   * whenever a neighbour asks anew, as after a take-over, so it works in place and leaves little
+   * garbage.
+   */
+  private static final class Search {
+    private final Distance part;
+    private final Candidate[] candidates;
+    private final double[] distancesM;
+    private final Set<String> found;
+
+    Search(Distance part, Candidate[] candidates, Set<String> found) {
+      this.part = part;
+      this.candidates = candidates;
+      this.found = found;
+      distancesM = new double[candidates.length];
     }
-    double[] distancesM =
-        candidates.stream()
-            .mapToDouble(
-                one ->
-                    Geo.distanceM(around.latE7(), around.lonE7(), one.post.latE7, one.post.lonE7))
-            .toArray();
-    // Within the disc, each distance differs by at most its radius from that at the centre.
-    double furthestM = Arrays.stream(distancesM).min().orElse(0) + 2 * around.radiusM();
-    List<Candidate> near =
-        IntStream.range(0, distancesM.length)
-            .filter(i -> distancesM[i] <= furthestM)
-            .mapToObj(candidates::get)
-            .toList();
-    List<String> regions = near.stream().map(Candidate::region).distinct().toList();
-    if (regions.size() == 1 || quarterings == 0 || found.containsAll(regions)) {
-      found.addAll(regions);
-      return;
+
+    /** Only the first {@code count} candidates matter in the box. It reorders just those. */
+    void within(Box box, int count, int quarterings) {
+      Disc around = Disc.around(box);
+      if (part.metresFrom(around.latE7(), around.lonE7()) > around.radiusM()) {
+        return;
+      }
+      int near = moveNearestToFront(around, count);
+      boolean isOneRegion = true;
+      boolean areAllFound = true;
+      for (int i = 0; i < near; i++) {
+        isOneRegion &= candidates[i].region.equals(candidates[0].region);
+        areAllFound = areAllFound && found.contains(candidates[i].region);
+      }
+      if (isOneRegion || quarterings == 0 || areAllFound) {
+        for (int i = 0; i < near; i++) {
+          found.add(candidates[i].region);
+        }
+        return;
+      }
+      double lat = (box.south() + box.north()) / 2;
+      double lon = (box.west() + box.east()) / 2;
+      within(new Box(box.south(), lat, box.west(), lon), near, quarterings - 1);
+      within(new Box(box.south(), lat, lon, box.east()), near, quarterings - 1);
+      within(new Box(lat, box.north(), box.west(), lon), near, quarterings - 1);
+      within(new Box(lat, box.north(), lon, box.east()), near, quarterings - 1);
     }
-    double lat = (box.south() + box.north()) / 2;
-    double lon = (box.west() + box.east()) / 2;
-    for (Box quarter :
-        List.of(
-            new Box(box.south(), lat, box.west(), lon),
-            new Box(box.south(), lat, lon, box.east()),
-            new Box(lat, box.north(), box.west(), lon),
-            new Box(lat, box.north(), lon, box.east()))) {
-      search(quarter, part, near, quarterings - 1, found);
+
+    /** Returns how many of them may be the nearest to some point of the disc. */
+    private int moveNearestToFront(Disc around, int count) {
+      double leastM = Double.POSITIVE_INFINITY;
+      for (int i = 0; i < count; i++) {
+        Post post = candidates[i].post;
+        distancesM[i] = Geo.distanceM(around.latE7(), around.lonE7(), post.latE7, post.lonE7);
+        leastM = Math.min(leastM, distancesM[i]);
+      }
+      // Within the disc, each distance differs by at most its radius from that at the centre.
+      double furthestM = leastM + 2 * around.radiusM();
+      int near = 0;
+      for (int i = 0; i < count; i++) {
+        if (distancesM[i] <= furthestM) {
+          Candidate kept = candidates[i];
+          candidates[i] = candidates[near];
+          candidates[near++] = kept;
+        }
+      }
+      return near;
     }
   }
 }

@@ -52,6 +52,26 @@ class StallTest {
   }
 
   @Test
+  void aShortBacklogThatStallsEverywhereIsCopiedOnceAndThenSentLessAndLessOften() {
+    sendToASlowReplica(5000);
+    squad.withholding.addAll(List.of(0, 1, 2));
+    rig.idle(80_000);
+
+    List<Arrival> arrivals = squad.arrivalsOf(50);
+    assertThat(arrivals.get(1).node()).isNotEqualTo(arrivals.getFirst().node());
+    assertThat(arrivals.get(1).atMs() - arrivals.getFirst().atMs()).isLessThan(2500);
+    assertThat(arrivals).hasSizeLessThanOrEqualTo(5);
+    for (int node = 0; node < 3; node++) {
+      int to = node;
+      List<Long> sentMs =
+          arrivals.stream().filter(arrival -> arrival.node() == to).map(Arrival::atMs).toList();
+      for (int i = 1; i < sentMs.size(); i++) {
+        assertThat(sentMs.get(i) - sentMs.get(i - 1)).isGreaterThanOrEqualTo(4900L << (i - 1));
+      }
+    }
+  }
+
+  @Test
   void patienceIsAsShortAsAtFirstOnceAllIsAnswered() {
     replayToASlowReplica();
     rig.idle(6000);
@@ -65,13 +85,17 @@ class StallTest {
     assertThat(rig.acknowledged.contains(seq)).isTrue();
   }
 
+  /** A younger backlog of this size would go as live items, and not as replay. */
   private Link replayToASlowReplica() {
+    return sendToASlowReplica(35_000);
+  }
+
+  private Link sendToASlowReplica(long backlogAgeMs) {
     List.of(1, 2).forEach(node -> rig.world.machine(node).kill());
     rig.robot.radio().jam();
     rig.robot.radio().reset();
     rig.work(5000);
-    // A younger backlog of this size would go as live items, and not as replay.
-    rig.idle(35_000);
+    rig.idle(backlogAgeMs);
     squad.withholding.add(0);
     rig.robot.radio().up();
     rig.world.runUntil(() -> !squad.arrivalsOf(rig.recorded.getLast().seq()).isEmpty(), 3000);

@@ -22,9 +22,9 @@ WARM_AFTER_MS = 10_000
 RECOVERY_MS = 15_000
 
 SUMMARY = """seed passed live_p99_ms live_p50_ms border_p99_ms cluster_cores fault_p99_ms
-fault_worst_ms late_violation_ms replay_late_ms clears_half_ms clears_p90_ms clears_last_ms
-decided_percent generator_late_p99_ms spool_sync_p99_ms taken_percent
-node_memory_mib""".split()  # noqa: SIM905
+fault_worst_ms replay_live_p99_ms late_violation_ms replay_late_ms clears_half_ms clears_p90_ms clears_last_ms
+decided_percent generator_late_p99_ms spool_sync_p99_ms taken_percent least_taken_percent
+starved_ms mission_tier_percent node_memory_mib""".split()  # noqa: SIM905
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -68,8 +68,8 @@ def report(
     yield waits.tail_line(calm)
     yield from waits.slowest_lines(calm, from_ms, options.slowest)
     if faults_ms:
-        yield "after faults:"
         shaken = [wait for wait in live if not waits.is_calm(wait, faults_ms)]
+        yield waits.faults_line(shaken, from_ms, faults_ms)
         yield from waits.slowest_lines(shaken, from_ms, options.slowest)
         last_ms = max(at for at, _ in faults_ms)
         yield from threads.timeline(samples, calm_to_ms, last_ms + RECOVERY_MS)

@@ -186,6 +186,19 @@ def slowest_lines(waits: list[Wait], live_from_ms: int, count: int) -> Iterator[
         yield f"  {wait.ms:.0f} ms at {at_s:.3f} s {wait.place} ({wait.note}): {parts}"
 
 
+def faults_line(waits: list[Wait], live_from_ms: int, faults_ms: list[tuple[int, int]]) -> str:
+    """When the faults and the bulk work were, and until when the waits were long."""
+
+    def second(ms: float) -> str:
+        return f"{(ms - live_from_ms) / 1000:.1f}"
+
+    parts = ["faults at " + ", ".join(f"{second(at)}-{second(to)} s" for at, to in faults_ms)]
+    for limit_ms in 1000, 5000:
+        if over := [wait.provable_ms for wait in waits if wait.ms > limit_ms]:
+            parts.append(f"{len(over)} over {limit_ms} ms, until {second(max(over))} s")
+    return "; ".join(parts)
+
+
 def tail_line(waits: list[Wait]) -> str:
     """Which phase was the longest in the slowest tenth of the new breaches."""
     new = sorted((wait for wait in waits if wait.first), key=lambda wait: -wait.ms)

@@ -20,6 +20,7 @@ SAMPLE_EVERY_S = 2
 # A node's first seconds under load are mostly the compiler's, so its CPU is counted after them.
 WARM_AFTER_MS = 10_000
 RECOVERY_MS = 15_000
+LIVE = "live: "
 
 SUMMARY = """seed passed live_p99_ms live_p50_ms border_p99_ms cluster_cores fault_p99_ms
 fault_worst_ms replay_live_p99_ms late_violation_ms replay_late_ms clears_half_ms clears_p90_ms clears_last_ms
@@ -64,6 +65,11 @@ def report(
     stamps = Stamps(folder)
     live = waits.read_waits(folder / "waits.csv", stamps)
     calm = [wait for wait in live if waits.is_calm(wait, faults_ms)]
+    yield "p50 p99 by rule: " + ", ".join(
+        f"{one['of'].removeprefix(LIVE)} {one['p50_ms']} {one['p99_ms']}"
+        for one in figures["waits"]
+        if one["of"].startswith(LIVE)
+    )
     yield from waits.phase_table(calm)
     yield waits.tail_line(calm)
     yield from waits.slowest_lines(calm, from_ms, options.slowest)

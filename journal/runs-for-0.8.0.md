@@ -55,6 +55,95 @@ The p99 is better in each pair, and the CPU is 13 to 19% less. The median is abo
 
 These runs are short. Each rule has about 50 new breaches on the standard load, so its p99 is its worst wait. The runs end 5 or 6 s after the killed node starts again, so they miss the return, which was the worst part of longer runs. The peer was not run.
 
+## `0062d0312` beside `d2e6a571`
+
+One run of `0062d0312` at 15,000 agents (seed 7304) gave a p99 of 129, 664 after the kill, 4.71 cores and 2,234 MiB. Its run at 6,000 (7301) gave 11.5, 163 and 2.17. The 129 looked like a regression, so the two commits ran in turn, with seeds 7304, 7401 and 7402. All six passed.
+
+| 15,000 agents | p99 | p90 of new breaches | worst after the kill | cores | MiB |
+|---|---|---|---|---|---|
+| `d2e6a571` | 17, 19, 34 | 8.2, 9.7, 10.4 | 966, 589, 1,401 | 3.98, 4.10, 4.72 | 2,264, 2,286, 2,313 |
+| `0062d0312` | 31, 46, 27 | 10.2, 9.8, 9.8 | 799, 844, 1,285 | 4.18, 4.29, 4.27 | 2,304, 2,233, 2,357 |
+
+The 129 did not come again, and the ranges overlap. We first read the long `played` phase after the kill as a late generator. That was wrong, since its lines were only 2 to 5 ms late at p99. More likely the first piece was held up, and a later event proved the breach.
+
+## A survey of backlogs, regions and features
+
+Each ran once. "Pair" means that two clusters ran side by side, each with eight cores or fewer for its generator. The bulk cases had 10,000 agents and two cores a node, and the nodes were 43 to 62% busy before the work.
+
+| commit | case, seed | result |
+|---|---|---|
+| `a30fa7c56` | `backup`, pair, 7416 | It took 7.9 s. Worst wait 47, against a calm p99 of 35 |
+| | `refill`, pair, 7411 | 115 MB in 23 s. Worst 1,716, in `link` and `copies`. Calm p99 227 |
+| | `rolling-restart`, pair, 7412 | **Failed:** 6 late. It took 57 s. Worst 11,868, in `spool` and `fold` |
+| | `drain`, pair, 7413 | **Failed:** 11 late. It took 43 s. Worst 16,488, in `copies`. All four nodes were full: stripes 2.3 cores, compiler 1.2, collector 1.0, incidents 0.6 |
+| | `rebalance`, pair, 7414 | **Failed:** 1 late, and 149 over 1 s. It took 58 s. Worst 9,532. The collector took 1.0 cores of six, and the compiler 0.8 |
+| | `restart`, pair, 7415 | No wait was over 5 s for breaches from 5.5 s after the start. The oldest were shown 12.3 s after it. The compiler took 1.6 cores of six |
+| | `overload --agents 3000 --rate 600`, 8501 | 70% was taken as it came, and 64% of the worst squad's. No squad starved for over 2 s. 1,296 MiB. Violations took up to 92 s |
+| | the same with `--rate 2000`, 8502 | **Did not start:** the rate ends at 1,000 |
+| `8b260d826` | `two-regions`, one lost, 8402 | Served again 3.2 s after the order. The outage's Violations came about 6 s later, the worst after 19.5 s. p99 458, with the generator 647 late |
+| | `busiest-region`, 90 s, kill, 8401 | **No result:** stopped after 420 s |
+| `a30fa7c56` | the same | **No result:** stopped after 300 s. The host took 21% |
+| `bcfbdffb0` | the same, 50 s, no kill | **No result:** stopped after 240 s, with about 2,000 collections on a node. A late reader made the ledger parse one base again for each bundle |
+| `fd81c882c` | the same with that fixed, 75 s, kill | p99 1,282, median 14, and 2,936 after the return. 10.8 cores, 2,762 MiB. The small neighbour's three nodes filled their three shared cores, which may be part of the p99 |
+| `bcfbdffb0` | `separation`, pair, three cores a node, 7420 | Its rules: medians 56 and 167, p99 639 and 1,336. 4.46 cores, with the leader's loop at 0.78. 19% of the bytes entered the mission tier, and 54% were decided within 2 s |
+| | `sequence`, likewise | Its rule: median 8.8, p99 216, with the generator 201 late. 3.95 cores. 11% of the bytes |
+| `45679f6c8`; a trial with many agents on one link | `gateway`, 40 s, 7431 | **Both failed:** 3,848 and 4,180 wrong. The last, all that we saw, were undecided. Messages came 1,178 and 495 ms after their stamps. The broker was Mosquitto 2.0.11. Not traced |
+| `45679f6c8` | the peer, 6,000 agents, 7461; 15,000, 7464 | p99 94; 104. After the kill 1,868; 1,597. Late 335; 1,184. Cores 4.10; 3.83 |
+| two traced trials | standard, 84 s, 502 and 504; 15,000 agents, 502 | p99 19, 18; 18. Cores 1.76, 1.86; 3.28. A fourth was stopped after 300 s, while the host took 10%. See [cores and slices](cores-and-slices.md) |
+
+One profiled run of `77924ea40` (7470) was made on a machine that was full of other work. It **failed** with 274 late Violations and a generator 21 s late, so its profile is not used.
+
+### An hour's soak
+
+`a30fa7c56` ran `--preset field --agents 1500 --rate 10 --duration 3600s --seed 7450` on five cores of a busy machine, so its waits do not count. The judge passed it. Every two minutes a class histogram gave each node's live heap.
+
+| minutes | 4 to 10 | 10 to 20 | 20 to 30 | 30 to 40 | 40 to 50 | 50 to 60 |
+|---|---|---|---|---|---|---|
+| live heap of any node, MiB | 140 to 160 | 144 to 162 | 146 to 175 | 157 to 186 | 161 to 186 | 162 to 189 |
+| disk of a node at the end, MiB | 107 | 161 | 209 | 256 | 296 | 343 |
+
+The heap rises and falls by about 20 MiB. Its floor stepped up when the dark squad returned, at 24 minutes, and rose by 5 MiB in the last half hour. So the growth has nearly stopped, but an hour does not prove a bound. A node's peak memory was 1,363 MiB.
+
+## `77924ea40` beside 0.7.0
+
+The commands are those of `d2e6a571` above, with seeds from 7461. Only `77924ea40` had its stamps on. The host took 0.5 to 3% of the machine, and more in 0.7.0's first two runs than in their partners.
+0.7.0 took about 12% more CPU than in the earlier comparison, so compare within a table only.
+
+| standard | 0.7.0 | `77924ea40` |
+|---|---|---|
+| live wait, p99 | 17.7, 35.0, 25.4 | 19.9, 18.6, 13.0 |
+| its median | 5.5, 9.3, 7.0 | 7.1, 6.7, 6.0 |
+| worst after the kill | 15, 204, 182 | 12, 13, 224 |
+| cores, with the restart | 2.82, 3.30, 3.22 | 2.80, 2.64, 2.62 |
+| cores from 10 s until the kill | | 2.20, 2.19, 1.95 |
+| worst late Violation | 346, 231, 226 | 226, 159, 282 |
+| all verdicts after the replay | 536, 743, 709 | 491, 554, 439 |
+| decided within 2 s, % | 99.6, 99.7, 99.8 | 99.4, 99.6, 99.8 |
+
+The p99 and the median were worse in the first pair, and better in the other two.
+
+<!-- 15,000 agents -->
+
+## Each target
+
+| target | result | measured cause |
+|---|---|---|
+| live wait: p99 8, median 3 | Missed | `copies` and `commit` are the longest phases of the slow waits. Threads wait 0.36 s for a core for each second that they run |
+| 300 after a fault | Met for a kill at 6,000 agents. Missed for a drain on two cores | Full cores |
+| 0.9 cores | Missed | Stripes take 0.86, the compiler 0.37 and Raft 0.23 |
+| 15,000 agents: 15, 300 and 2.0 cores | Missed | See [where the time goes](where-the-time-goes.md) |
+| the same on two cores a node | Not run | On an earlier commit they were 83 to 96% busy before any fault |
+| late waits of 80 and 150 | Missed: 159 to 282, and 439 to 554 | Not traced |
+| 10 million events a second | Not run | |
+| p99 of 20 on `lossy` and `field` | `lossy` gave 19 on `99da8744`. `field` was not run | |
+| bulk work, with no Violation over 1 s | Met for a backup. Missed for a refill, a rolling restart, a drain and a rebalance. `add-region` failed earlier, over capacity. Backtests and upgrades were not run | The nodes reach 90 to 100% of their cores, of which the compiler and the collector take a quarter to a third. The drain and the rebalance were not run again after their fixes |
+| a starved shard, with none over 5 s | Missed on a busy machine, and not run here | See [live first](live-first.md) |
+| all nodes restart: 5 s and 10 s | Missed: 5.5 s, and 12 s or more | Cold code on full cores |
+| a region's 6 million events | Not run | |
+| three and ten times capacity | Not run. At 1.4 times the rate that was taken, nothing was lost or starved | |
+| a refill at 200 MB/s | Missed: 5 MB/s beside live work | The two full nodes had no spare CPU |
+| from the feed to the page in 1 s | Not measured. There is no case for it | |
+
 ## The collector, again
 
 G1 ran with a young generation of 600 MiB, and in the two later pairs promoted after one collection. It took 10 to 15% less CPU than ZGC. But its pauses were 20 to 40 ms on the standard load, and up to 106 ms at 15,000 agents, and its p99 was worse in each of three pairs. Waits come first, so ZGC stays, at about 0.2 cores of 3.4.

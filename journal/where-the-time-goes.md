@@ -127,6 +127,41 @@ Of 1.77 cores, the compiler took 0.42; queries, intake and the collector 0.15 ea
 - **A kill at 15,000 agents** costs 529 to 805 ms, mostly in `link` and `copies` in the first half second.
 - **A jam that catches a batch** still gives single waits of tens of milliseconds or more.
 
+## At the end of the round, at `77924ea40`
+
+These are [the closing runs](runs-for-0.8.0.md#77924ea40-beside-070), outside their kills. Each cell is the median of three runs. This machine was slower than the one above: 0.7.0 took 12% more CPU on it, and its limit is higher.
+
+| phase, ms | a new breach, 6,000 agents (150 a run): median | p90 | p99 | in the slowest three |
+|---|---|---|---|---|
+| played | 0.2 | 0.3 | 0.9 | 0.3 |
+| spool | 0.8 | 1.3 | 2.5 | 2.8 |
+| link | 0.2 | 0.6 | 1.8 | 0.7 |
+| copies | 1.1 | 2.8 | 5.7 | 3.9 |
+| fold | 0.2 | 0.5 | 1.9 | 0.6 |
+| report | 0.2 | 0.5 | 1.9 | 0.4 |
+| decide | 0.3 | 0.6 | 2.0 | 0.3 |
+| commit | 1.3 | 2.4 | 5.2 | 3.2 |
+| feed | 0.7 | 1.1 | 1.8 | 0.6 |
+| **all** | **5.9** | **8.6** | **13.2** | **14.9** |
+| **the limit:** three syncs and seven hops | **0.8** | | **1.2** | |
+
+A new breach still takes about seven times the limit. One that carries on into the next window now takes 1.4 ms, where it took 6.4.
+Half of a window's Clears are at the reader 709 ms after its end, 90% after 741, and the last after 20 s. Its markers are durable after 443 ms, and 90% after 651.
+
+| thousandths of a core | all | stripes | compiler | Raft loops | common pool | the shard's state | collector | waiting for a core |
+|---|---|---|---|---|---|---|---|---|
+| 6,000 agents | 2,186 | 858 | 370 | 228 | 143 | 134 | 92 | 791 |
+
+<!-- 15,000 agents -->
+
+The nodes compute for 18% of their twelve cores' time, and wait for work for most of the rest. This commit has no good profile to split that time into computing, sending and disk; the one for `6ecaa035` above is the latest.
+
+**Why the slowest were slowest, and what stands in the way.**
+
+- `copies` was the longest phase in 20 of the slowest 44 new breaches, and `commit` in 16.
+- It is not the disk. In a kernel trace on the quiet machine it was 22 to 32% busy, and no request took over 1 ms.
+- Threads wait for a core though most cores are idle, and an urgent frame waits behind routine work on its stripe. [Cores and slices](cores-and-slices.md) has the trace, and shows that neither affinity nor slices that give way shortened the tail.
+
 ## Why stamps in a mapped file
 
 JFR events would have needed no file format, but a killed node loses its last second of them, and that is the second that a kill's waits need. A stamp in a mapped file costs a clock reading and outlives the process.

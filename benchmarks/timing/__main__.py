@@ -23,9 +23,9 @@ RECOVERY_MS = 15_000
 LIVE = "live: "
 
 SUMMARY = """seed passed live_p99_ms live_p50_ms border_p99_ms cluster_cores fault_p99_ms
-fault_worst_ms replay_live_p99_ms late_violation_ms replay_late_ms clears_half_ms clears_p90_ms clears_last_ms
-decided_percent generator_late_p99_ms spool_sync_p99_ms taken_percent least_taken_percent
-starved_ms mission_tier_percent node_memory_mib""".split()  # noqa: SIM905
+fault_worst_ms replay_live_p99_ms late_violation_ms replay_late_ms clears_half_ms clears_p90_ms
+clears_last_ms decided_percent generator_late_p99_ms spool_sync_p99_ms taken_percent
+least_taken_percent starved_ms mission_tier_percent node_memory_mib""".split()  # noqa: SIM905
 
 
 def parse_arguments() -> argparse.Namespace:

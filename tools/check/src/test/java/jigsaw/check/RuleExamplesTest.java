@@ -15,7 +15,7 @@ import jigsaw.files.mission.MissionFiles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the manual's page of example rules as it stands. */
+/** Runs the manual's page of example rules as it stands, and then some that it has no room for. */
 class RuleExamplesTest {
   private static final Pattern BLOCK = Pattern.compile("(?ms)^```(\\w*) ?(\\S*)\n(.*?)^```$");
 
@@ -23,7 +23,9 @@ class RuleExamplesTest {
 
   @Test
   void eachExampleGivesTheVerdictsThatItShows() throws IOException {
-    String page = Files.readString(Path.of("../../docs/reference/rules.md"));
+    String page =
+        Files.readString(Path.of("../../docs/reference/rules.md"))
+            + Files.readString(Path.of("src/test/resources/more-rule-examples.md"));
     Path permits = folder.resolve("permits.csv");
     List<Mission> untried = new ArrayList<>();
     int tried = 0;
@@ -50,6 +52,6 @@ class RuleExamplesTest {
       }
     }
     assertThat(untried).isEmpty();
-    assertThat(tried).isGreaterThanOrEqualTo(8);
+    assertThat(tried).isGreaterThanOrEqualTo(13);
   }
 }

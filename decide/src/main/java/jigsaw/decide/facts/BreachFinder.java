@@ -206,6 +206,12 @@ public final class BreachFinder {
     }
   }
 
+  /** Those Violations, for a rule whose windows {@link #judge} does not take. */
+  public ForeignProofs foreignProofs(long overdueTo) {
+    guests.forgetProofs(broken, overdueTo);
+    return guests.proofs;
+  }
+
   /** Judges anew the windows from this one on, of which no record has been given. */
   public void retractFrom(long window) {
     changed.addAll(broken.within(window, Long.MAX_VALUE));

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * findings. They are not judged again: what they rest on may still be in a backlog, or have been
  * taken back since.
  */
-final class ForeignProofs {
+public final class ForeignProofs {
   private final Violations proofs = new Violations();
 
   void add(ProvedRun proof) {
@@ -24,14 +24,28 @@ final class ForeignProofs {
     return proofs.end() == 0;
   }
 
-  PlaceState.@Nullable Finding at(long window) {
+  public PlaceState.@Nullable Finding at(long window) {
     ProvedRun proof = proofs.at(window);
     return proof == null ? null : new PlaceState.Proved(proof.events());
   }
 
   /** The first window after the given one with another proof, or none. */
-  long nextChange(long window) {
+  public long nextChange(long window) {
     return proofs.nextChange(window);
+  }
+
+  /** Those of the windows that have a proof. */
+  public RangeSet among(RangeSet windows) {
+    RangeSet shown = new RangeSet();
+    for (long from = windows.nextPresent(0), to;
+        from < proofs.end();
+        from = windows.nextPresent(to)) {
+      to = Math.min(windows.nextAbsent(from), nextChange(from));
+      if (proofs.at(from) != null) {
+        shown.add(from, to - 1);
+      }
+    }
+    return shown;
   }
 
   /** Drops those of the windows before {@code shownTo} that have been found broken. */

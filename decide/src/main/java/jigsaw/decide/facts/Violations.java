@@ -21,7 +21,7 @@ public final class Violations {
 
   private final NavigableMap<Long, ProvedRun> byFirstWindow = new TreeMap<>();
 
-  /** The shortfalls whose number later evidence has made up. Other rules have none. */
+  /** The shortfalls that have their mark, as a Violation or as a Clear. Other rules have none. */
   private final RangeSet contradicted = new RangeSet();
 
   /** Not a copy. */

@@ -333,8 +333,9 @@ public final class PlaceDecider {
     }
     // A contradiction with no events has yet to name its offender, so it must be found again.
     boolean violated = record.answer() == Answer.VIOLATION;
-    findings.adopt(from, to, violated || (record.contradicted() && !record.events().isEmpty()));
-    if (violated && record.contradicted() && shortfalls != null) {
+    boolean broken = violated || (record.contradicted() && !record.events().isEmpty());
+    findings.adopt(from, to, broken);
+    if (broken && record.contradicted() && shortfalls != null) {
       violations.contradicted().add(from, to - 1);
     }
     if (violated) {

@@ -243,6 +243,10 @@ final class Settlement {
       if (missing.isEmpty()) {
         out.add(Verdict.clear(about, true));
         offenders.contradicted(about, proof.events());
+        if (rule.spec().isShortfall()) {
+          // Or a later fact that makes up the number would turn this Clear into a marked Violation.
+          violations.contradicted().add(from, to - 1);
+        }
       } else {
         out.add(Verdict.violation(about, Evidence.LOST, proof.events(), missing));
       }

@@ -10,10 +10,12 @@ import java.util.stream.Stream;
 import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.RangeSet;
+import jigsaw.core.rule.PlaceState.Proved;
 import jigsaw.core.rule.PlaceState.Suspect;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.rule.Shortfall;
 import jigsaw.core.spec.Mission;
+import jigsaw.core.verdict.EventRange;
 import jigsaw.core.verdict.Missing;
 import jigsaw.core.verdict.Verdict;
 import jigsaw.decide.archive.ArchivedPages;
@@ -21,6 +23,7 @@ import jigsaw.decide.coverage.FleetCoverage;
 import jigsaw.decide.coverage.Losses;
 import jigsaw.decide.coverage.WindowProgress;
 import jigsaw.decide.facts.BreachFinder;
+import jigsaw.decide.facts.ForeignProofs;
 import jigsaw.decide.facts.Violations;
 import jigsaw.decide.gaps.LostSpans;
 import jigsaw.decide.gaps.ProvedRun;
@@ -114,12 +117,14 @@ public final class Shortfalls {
         findings.withoutBroken(
             changed.sharedWith(doubted.atHand(findings.firstWindow(), now.begun())).minus(broken));
 
-    RangeSet proved = new RangeSet();
-    RangeSet candidates = shortByFacts(due);
+    // Only the nodes of a region that was taken over hand in shortfalls. They are not judged again.
+    ForeignProofs handedIn = findings.foreignProofs(now.overdue());
+    RangeSet proved = handedIn.among(due);
+    RangeSet candidates = shortByFacts(due.minus(proved));
     for (int i = 0; i < candidates.rangeCount(); i++) {
       tryDespiteLosses(candidates.first(i), candidates.last(i) + 1, proved);
     }
-    return runsOf(proved, settledTo);
+    return runsOf(proved, handedIn, settledTo);
   }
 
   private RangeSet shortByFacts(RangeSet windows) {
@@ -211,15 +216,19 @@ public final class Shortfalls {
   }
 
   /** The events of settled windows decide who is blamed, so no later ones may join them. */
-  private List<ProvedRun> runsOf(RangeSet proved, long settledTo) {
+  private List<ProvedRun> runsOf(RangeSet proved, ForeignProofs handedIn, long settledTo) {
     List<ProvedRun> runs = new ArrayList<>();
     for (long from = proved.nextPresent(0), to;
         proved.contains(from);
         from = proved.nextPresent(to)) {
-      to =
-          from < settledTo ? Math.min(settledTo, proved.nextAbsent(from)) : proved.nextAbsent(from);
+      to = Math.min(proved.nextAbsent(from), handedIn.nextChange(from));
+      to = from < settledTo ? Math.min(settledTo, to) : to;
       findings.adopt(from, to, true);
-      runs.add(new ProvedRun(from, to, state().eventsOf(from, to)));
+      List<EventRange> events =
+          handedIn.at(from) instanceof Proved(List<EventRange> shown)
+              ? shown
+              : state().eventsOf(from, to);
+      runs.add(new ProvedRun(from, to, events));
     }
     return runs;
   }

@@ -9,19 +9,27 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import jigsaw.core.log.Event;
 import jigsaw.core.log.LateRecord;
+import jigsaw.core.report.ProvedViolation;
+import jigsaw.core.report.Report;
 import jigsaw.core.rule.OlderAgents;
 import jigsaw.core.rule.Rulebook;
 import jigsaw.core.spec.Mission;
 import jigsaw.core.verdict.Answer;
 import jigsaw.core.verdict.Verdict;
+import jigsaw.decide.ScriptedShard;
+import jigsaw.decide.region.state.ClockLag;
+import jigsaw.decide.region.state.HomeHistory;
+import jigsaw.decide.region.state.Import;
 import jigsaw.files.mission.MissionBundle;
 import jigsaw.files.mission.MissionFiles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShortfallTest {
   private static final String ESCORT =
@@ -197,6 +205,81 @@ class ShortfallTest {
     assertThat(records.getFirst().contradicted()).isTrue();
     assertThat(records.getFirst().toMs()).isEqualTo(startMs + 10_000);
     assertThat(records.getLast().contradicted()).isFalse();
+  }
+
+  /** The old nodes went by an order that these lack, so no evidence here proves the shortfall. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 90})
+  void aShortfallThatATakenOverRegionShowedMarksTheClear(int windows) throws IOException {
+    Mission mission = read("type: budget, at_least: 5, within: 10s");
+    long startMs = mission.startsMs();
+    long endMs = startMs + windows * 10_000L;
+    ScriptedShard shard = new ScriptedShard(mission);
+    for (int i = 0; i < windows; i++) {
+      shard.record(0, Event.emit(startMs + i * 10_000L + 2500, 10_000, 10_000, 5));
+      shard.record(0, Event.emit(startMs + i * 10_000L + 7500, 10_000, 10_000, 5));
+      shard.sealWindow(mission.firstWindow() + i, 0, 1, 2);
+      shard.decideAt(startMs + i * 10_000L + 13_000);
+    }
+    assertThat(latestAt(shard, startMs + 10_000).isAllClear()).isTrue();
+
+    handIn(shard, mission.firstWindow() + 1);
+    shard.decideAt(endMs + 4000);
+
+    assertThat(latestAt(shard, startMs + 10_000).contradicted()).isTrue();
+    assertThat(latestAt(shard, startMs + 20_000).isAllClear()).isTrue();
+
+    Event missed = Event.emit(startMs + 15_500, 10_000, 10_000, 5);
+    shard.record(
+        0,
+        requireNonNull(LateRecord.holding(missed, Event.position(endMs + 5000, 10_000, 10_000))));
+    shard.sealWindow(mission.firstWindow() + windows, 0, 1, 2);
+    shard.decideAt(endMs + 13_000);
+
+    assertThat(latestAt(shard, startMs + 10_000))
+        .returns(Answer.CLEAR, Verdict::answer)
+        .returns(true, Verdict::contradicted);
+  }
+
+  @Test
+  void aShortfallThatATakenOverRegionShowedStandsThoughItsAgentsAreUnheard() throws IOException {
+    Mission mission = read("type: budget, at_least: 5, within: 10s");
+    long startMs = mission.startsMs();
+    ScriptedShard shard = new ScriptedShard(mission);
+    shard.decideAt(startMs + 43_000);
+
+    handIn(shard, mission.firstWindow() + 1);
+    shard.decideAt(startMs + 44_000);
+
+    assertThat(latestAt(shard, startMs + 10_000).answer()).isEqualTo(Answer.VIOLATION);
+    assertThat(latestAt(shard, startMs + 20_000).answer()).isEqualTo(Answer.UNKNOWN);
+  }
+
+  private static void handIn(ScriptedShard shard, long window) {
+    shard
+        .decider()
+        .border()
+        .accept(
+            new Import(
+                "r",
+                0,
+                ClockLag.NONE,
+                HomeHistory.NONE,
+                null,
+                Report.of(List.of()),
+                List.of(new ProvedViolation(0, 0, window, window + 1, List.of())),
+                List.of(),
+                List.of(),
+                List.of(),
+                null,
+                Map.of()));
+  }
+
+  private static Verdict latestAt(ScriptedShard shard, long atMs) {
+    return shard.feed().stream()
+        .filter(record -> record.rule() == 0 && record.fromMs() <= atMs && atMs < record.toMs())
+        .toList()
+        .getLast();
   }
 
   @ParameterizedTest

@@ -13,7 +13,12 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import jigsaw.core.bytes.ByteReader;
+import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.log.Event;
+import jigsaw.core.report.Demands;
+import jigsaw.core.report.NewsBoard;
+import jigsaw.core.report.NewsUpdate;
 import jigsaw.core.report.PlaceNews;
 import jigsaw.core.rule.Precheck;
 import jigsaw.core.rule.Rulebook;
@@ -26,6 +31,7 @@ import jigsaw.decide.settle.Warning;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a shard tells operators and agents of a place at the origin, before it is broken. */
 class WarningsTest {
@@ -101,6 +107,48 @@ class WarningsTest {
         .containsExactly(new Warning(ZONES, 0, 50, 100, at(3), List.of()));
     shard.record(0, emit(at(6), 50));
     assertThat(warnings(shard, 7, ZONES)).isEmpty();
+  }
+
+  @Test
+  void aZoneThatIsAskedAboutHurriesItsAgentsOnlyWhileItIsNear() {
+    ScriptedShard shard = new ScriptedShard(mission(WITHIN_S));
+    List<Long> demands = new ArrayList<>();
+    int second = 0;
+    for (long amount : List.of(49L, 1L, 50L)) {
+      shard.record(0, emit(at(++second), amount));
+      shard.decide(++second);
+      demands.add(shard.decider().hints().demandForQuestions(ZONES, 0));
+    }
+    assertThat(demands)
+        .containsExactly(Demands.NO_DEMAND, Demands.LEAST_OF_AGENTS, Demands.NO_DEMAND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {SITES, ZONES, SEQUENCES})
+  void newsThatIsNoLongerTrueIsEmptiedFromACopyButNewsThatLapsesIsNot(int rule) {
+    ScriptedShard shard = new ScriptedShard(mission(WITHIN_S));
+    shard.record(0, collect(at(1), "a"));
+    shard.record(0, emit(at(1), 60));
+    shard.decide(2);
+    Precheck precheck =
+        Objects.requireNonNull(
+            new Rulebook(shard.mission()).rules().get(rule).summary().precheck());
+    NewsBoard board = new NewsBoard();
+    board.post(new NewsUpdate(0, false, shard.decider().hints().newsOf(rule, 0)));
+    PlaceNews copy = board.since(0, _ -> true).getFirst().news();
+    for (int second = 2; second < 2 * WITHIN_S; second++) {
+      shard.decide(second);
+      PlaceNews latest = shard.decider().hints().newsOf(rule, 0);
+      assertThat(precheck.overstates(copy, latest, at(second))).isFalse();
+    }
+    assertThat(precheck.overstates(copy, new PlaceNews(), at(3))).isTrue();
+
+    long version = board.version();
+    board.post(new NewsUpdate(0, true, new PlaceNews().retracting(board.of(0), at(3))));
+    ByteWriter sent = new ByteWriter();
+    board.since(version, _ -> true).getFirst().write(sent);
+    assertThat(copy.merge(NewsUpdate.read(new ByteReader(sent.toBytes())).news(), 0)).isTrue();
+    assertThat(copy.size()).isZero();
   }
 
   @Test

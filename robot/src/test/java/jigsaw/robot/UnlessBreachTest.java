@@ -85,6 +85,22 @@ class UnlessBreachTest {
   }
 
   @Test
+  void aRetractionTakesBackWhatWasHeardButNotItsOwnAction() {
+    start(FIRST);
+    hearOfRadio(0);
+    assertThat(act(RobotTruth.IMAGERY)).isEqualTo(REFUSAL);
+    hearOfRetraction();
+    assertThat(act(RobotTruth.IMAGERY)).contains("\"recorded\":true");
+    hearOfRetraction();
+    assertThat(act(RobotTruth.RADIO)).isEqualTo(REFUSAL);
+  }
+
+  private void hearOfRetraction() {
+    PlaceNews none = new PlaceNews().retracting(new PlaceNews(), robot.agent.world().wallMs());
+    robot.agent.hear(new ToAgent.News(0, 0, "site", 0, none));
+  }
+
+  @Test
   void aLineThatComesAgainKeepsItsAnswer() {
     start(FIRST);
     List<Event> blinds = logged(EventType.BLIND);

@@ -46,6 +46,9 @@ public final class BreachGuard {
   /** By {@link HotPlaces#key}. */
   private final Map<Long, PlaceNews> places = new HashMap<>();
 
+  /** The part of that which the agent did itself, and which no retraction takes back. */
+  private final Map<Long, PlaceNews> own = new HashMap<>();
+
   /**
    * What it knew of the same places before the mission last changed, and until when that counts.
    */
@@ -77,6 +80,7 @@ public final class BreachGuard {
     edition++;
     isAsked |= log.staging().sources().stream().anyMatch(SourceState::recordsFirst);
     places.clear();
+    own.clear();
     former.clear();
     ground.note(log.last());
     log.forEachHeld(this::add);
@@ -133,7 +137,16 @@ public final class BreachGuard {
     Rule rule = rulebook.rules().get(news.rule());
     if (rule.summary().precheck() != null) {
       placesNamed(rule, news.place(), news.addedBy())
-          .forEach(place -> newsOf(rule, place).merge(news.items(), 0));
+          .forEach(place -> merge(rule, place, news.items()));
+    }
+  }
+
+  private void merge(Rule rule, int place, PlaceNews heard) {
+    PlaceNews known = newsOf(rule, place);
+    PlaceNews kept = heard.retracts(known) ? own.get(HotPlaces.key(rule.index(), place)) : null;
+    known.merge(heard, 0);
+    if (kept != null) {
+      known.merge(kept, 0);
     }
   }
 
@@ -184,13 +197,17 @@ public final class BreachGuard {
             nowMs));
     if (Math.abs(nowMs - tidiedMs) >= TIDY_EVERY_MS) {
       tidiedMs = nowMs;
-      places.forEach(
-          (key, news) ->
-              Objects.requireNonNull(
-                      rulebook.rules().get(HotPlaces.ruleOf(key)).summary().precheck())
-                  .dropLapsed(news, nowMs - LAPSED_KEPT_MS));
-      places.values().removeIf(news -> news.size() == 0);
+      dropLapsed(places, nowMs - LAPSED_KEPT_MS);
+      dropLapsed(own, nowMs - LAPSED_KEPT_MS);
     }
+  }
+
+  private void dropLapsed(Map<Long, PlaceNews> byPlace, long beforeMs) {
+    byPlace.forEach(
+        (key, news) ->
+            Objects.requireNonNull(rulebook.rules().get(HotPlaces.ruleOf(key)).summary().precheck())
+                .dropLapsed(news, beforeMs));
+    byPlace.values().removeIf(news -> news.size() == 0);
   }
 
   private void add(Event event) {
@@ -203,6 +220,8 @@ public final class BreachGuard {
       if (precheck != null) {
         for (int place : placesOf(rule, event)) {
           allNewsOf(rule, place).forEach(news -> precheck.add(agent, event, news));
+          long key = HotPlaces.key(rule.index(), place);
+          precheck.add(agent, event, own.computeIfAbsent(key, _ -> new PlaceNews()));
         }
       }
     }

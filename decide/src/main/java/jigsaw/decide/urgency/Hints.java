@@ -56,6 +56,7 @@ public final class Hints {
    */
   private static final int MOST_HINTED_OCCUPANTS = 100;
 
+  private final Rulebook rulebook;
   private final Mission mission;
   private final Roster roster;
   private final PlaceDeciders placeDeciders;
@@ -79,6 +80,7 @@ public final class Hints {
 
   public Hints(
       Rulebook rulebook, PlaceDeciders placeDeciders, FleetCoverage coverage, List<Box> shardArea) {
+    this.rulebook = rulebook;
     this.mission = rulebook.mission();
     this.roster = rulebook.roster();
     this.placeDeciders = placeDeciders;
@@ -116,6 +118,21 @@ public final class Hints {
   /** What counts now at an owned place. */
   public PlaceNews newsOf(int rule, int place) {
     return placeDeciders.of(rule, place).findings().state().news(decidedMs);
+  }
+
+  /**
+   * What an owned place demands if agents ask there before they act. A zone that is near its limit
+   * then wants even its small emissions soon, since they decide whether a large one would fit.
+   */
+  public long demandForQuestions(int rule, int place) {
+    PlaceDecider zone = placeDeciders.of(rule, place);
+    PlaceState state = zone.findings().state();
+    if (!NearZones.isZone(rulebook.rules().get(rule)) || !state.usage(decidedMs).close()) {
+      return Demands.NO_DEMAND;
+    }
+    return isCrowded(state.outlook().activeSquads(decidedMs))
+        ? Demands.SQUADS_ONLY
+        : Demands.LEAST_OF_AGENTS;
   }
 
   /** The time up to which the shard has decided. */

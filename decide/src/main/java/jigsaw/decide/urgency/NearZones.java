@@ -34,7 +34,7 @@ public final class NearZones {
   }
 
   /** Only totals stand for events that no fact names. */
-  private static boolean isZone(Rule rule) {
+  static boolean isZone(Rule rule) {
     return rule.summary().unnamedMs() > 0;
   }
 

@@ -1,7 +1,9 @@
 package jigsaw.evidence.report;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import jigsaw.core.bytes.MalformedException;
@@ -9,6 +11,7 @@ import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.NewsUpdate;
 import jigsaw.core.report.PlaceNews;
 import jigsaw.core.rule.Precheck;
+import jigsaw.core.rule.Rule;
 import jigsaw.evidence.context.StripeContext;
 import jigsaw.wire.Timings;
 import jigsaw.wire.report.FromShard;
@@ -97,7 +100,26 @@ public final class NewsCopy {
       return null;
     }
     subscription.renewAtMs = stripe.nowMs() + RENEW_MS;
-    return new ToShard.FollowNews(stripe.index(), subscription.number);
+    return new ToShard.FollowNews(stripe.index(), subscription.number, askedZones());
+  }
+
+  /** Only a zone's pieces are ever held back for long, since only they are summed. */
+  private HotPlaces askedZones() {
+    Set<Long> asked = new HashSet<>();
+    for (Place place : places.values()) {
+      if (!place.near.isEmpty()
+          && isZone(place.key)
+          && place.near.stream().anyMatch(Follower::isPrompt)) {
+        asked.add(place.key);
+      }
+    }
+    return new HotPlaces(asked);
+  }
+
+  private boolean isZone(long key) {
+    List<Rule> rules = stripe.rulebook().rules();
+    int rule = HotPlaces.ruleOf(key);
+    return rule < rules.size() && rules.get(rule).summary().unnamedMs() > 0;
   }
 
   void take(FromShard.News message) {

@@ -20,6 +20,9 @@ public record Demands(Map<Long, Long> byPlace) {
   /** The demand that squads hold none of the place's facts back. Agents do not hear of it. */
   public static final long SQUADS_ONLY = 1;
 
+  /** The least demand that agents hear of. They then leave no piece to wait for a hint. */
+  public static final long LEAST_OF_AGENTS = SQUADS_ONLY + 1;
+
   /** The demand that agents send each piece at once. */
   public static final long EVERY_PIECE = Long.MAX_VALUE;
 

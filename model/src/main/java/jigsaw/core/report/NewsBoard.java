@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.LongPredicate;
 
 /**
@@ -56,6 +57,10 @@ public final class NewsBoard {
       }
     }
     return updates;
+  }
+
+  public void keepOnly(Set<Long> places) {
+    postings.keySet().retainAll(places);
   }
 
   public void clear() {

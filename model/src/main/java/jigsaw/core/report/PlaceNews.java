@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * What is known to count at one place, so that an agent can tell whether an action would break its
  * rule. It is a few items, each a key and a value whose meaning only the rule's {@code Precheck}
  * knows. A value is never more than the truth, so items merge by their maximum, in any order and
- * from any sender. It names no agent, and changes no verdict. One thread owns it.
+ * from any sender. Only when evidence is withdrawn does the news of a place begin again. It names
+ * no agent, and changes no verdict. One thread owns it.
  */
 public final class PlaceNews {
   /** The value of a key that has no item. */
@@ -33,6 +34,9 @@ public final class PlaceNews {
 
   private int size;
   private long version;
+
+  /** When its place's owner last took news back, or 0. */
+  private long retractedMs;
 
   public int size() {
     return size;
@@ -61,9 +65,24 @@ public final class PlaceNews {
     return this;
   }
 
+  /** Makes this replace that earlier news, wherever it is merged into a copy of it. */
+  public PlaceNews retracting(PlaceNews earlier, long nowMs) {
+    retractedMs = Math.max(nowMs, earlier.retractedMs + 1);
+    return this;
+  }
+
+  /** Whether merging it into the other would first empty that. */
+  public boolean retracts(PlaceNews other) {
+    return retractedMs > other.retractedMs;
+  }
+
   /** Marks what it adds with that version, which must be the highest so far. */
   public boolean merge(PlaceNews other, long newVersion) {
-    boolean added = false;
+    boolean added = other.retracts(this);
+    if (added) {
+      retractedMs = other.retractedMs;
+      size = 0;
+    }
     for (int i = 0; i < other.size; i++) {
       added |= raise(other.keys[i], other.values[i], newVersion);
     }
@@ -85,6 +104,7 @@ public final class PlaceNews {
   /** A copy of the items that have been merged since that version. */
   public PlaceNews since(long earlierVersion) {
     PlaceNews newer = new PlaceNews();
+    newer.retractedMs = retractedMs;
     for (int i = 0; i < size; i++) {
       if (versions[i] > earlierVersion) {
         newer.raise(keys[i], values[i]);
@@ -132,7 +152,7 @@ public final class PlaceNews {
 
   /** Each key is written as its distance from the one before. */
   public void write(ByteWriter out) {
-    out.varint(size);
+    out.varint(retractedMs).varint(size);
     for (int i = 0; i < size; i++) {
       out.varint(keys[i] - (i == 0 ? 0 : keys[i - 1])).varint(values[i]);
     }
@@ -140,6 +160,7 @@ public final class PlaceNews {
 
   public static PlaceNews read(ByteReader in) {
     PlaceNews news = new PlaceNews();
+    news.retractedMs = in.varint();
     long key = 0;
     for (int left = in.count(); left > 0; left--) {
       key += in.varint();
@@ -151,7 +172,10 @@ public final class PlaceNews {
   /** Versions do not count. */
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof PlaceNews news && !exceeds(news) && !news.exceeds(this);
+    return other instanceof PlaceNews news
+        && retractedMs == news.retractedMs
+        && !exceeds(news)
+        && !news.exceeds(this);
   }
 
   @Override

@@ -1,9 +1,14 @@
 package jigsaw.core.report;
 
+import java.util.Set;
+
 /** The news of a shard's places, as its leader shares it with other regions. */
 public interface SharedNews {
   /** What this leader has published. It keeps that up for a few seconds after each call. */
   NewsBoard board();
+
+  /** Agents at these places may ask before they act, for the next few seconds. */
+  void expectQuestions(Set<Long> places);
 
   /** Takes the news of a foreign place from its owner. */
   void learn(NewsUpdate update);

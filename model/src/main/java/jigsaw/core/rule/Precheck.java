@@ -24,6 +24,17 @@ public interface Precheck {
    */
   Urgency urgency(int place, PlaceNews told, PlaceNews latest, long nowMs);
 
+  /** Whether what was told has an item that is not about to lapse, and is no longer true. */
+  default boolean overstates(PlaceNews told, PlaceNews latest, long nowMs) {
+    for (int i = 0; i < told.size(); i++) {
+      if (told.valueAt(i) > latest.get(told.keyAt(i))
+          && lapsesMs(told.keyAt(i), told.valueAt(i)) > nowMs + 1000) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   default void dropLapsed(PlaceNews news, long nowMs) {
     news.removeIf((key, value) -> lapsesMs(key, value) < nowMs);
   }

@@ -30,7 +30,7 @@ final class ZoneLeeway implements BatchLeeway {
   static final long LEAST_LOOKBACK_MS = (OLDEST_SECONDS_AGO + 2) * 1000;
 
   /** The demand that leaves a share whole. Each greater one halves it once more. */
-  static final long WHOLE_SHARE = Demands.SQUADS_ONLY + 1;
+  static final long WHOLE_SHARE = Demands.LEAST_OF_AGENTS;
 
   /** A smaller share would seldom have room for one emission. */
   static final int MOST_HALVINGS = 3;

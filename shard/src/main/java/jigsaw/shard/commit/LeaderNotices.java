@@ -85,7 +85,7 @@ final class LeaderNotices {
       stripes.send(everyStripe, leader);
     }
     heated.keySet().removeIf(place -> !lookahead.hasUndecided(place));
-    hot = state.latestDecider().hints().demands();
+    hot = state.latestDecider().hints().demands().union(news.demands());
     HotPlaces nowFull = state.latestDecider().hints().fullPlaces();
     if (crossing != null) {
       // A hint takes a round trip to cross a border, so there too a full cell counts as hot.

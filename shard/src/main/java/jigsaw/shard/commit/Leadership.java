@@ -225,7 +225,7 @@ public final class Leadership {
         considerSoon();
       }
       case ToShard.FollowNews asked ->
-          notices.news.subscribe(new Source(node, asked.stripe()), asked.subscription());
+          notices.news.subscribe(new Source(node, asked.stripe()), asked);
       case ToShard.Claim claim -> check(new Source(node, claim.stripe()), claim.committed());
       case ToShard.Relayed _, ToShard.Returned _, ToShard.Echo _ ->
           throw new MalformedException("such a message cannot be relayed");

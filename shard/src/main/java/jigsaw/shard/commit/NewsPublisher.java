@@ -1,5 +1,6 @@
 package jigsaw.shard.commit;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import jigsaw.core.report.Demands;
 import jigsaw.core.report.HotPlaces;
 import jigsaw.core.report.NewsBoard;
 import jigsaw.core.report.NewsUpdate;
@@ -18,6 +20,7 @@ import jigsaw.core.rule.Urgency;
 import jigsaw.decide.urgency.Hints;
 import jigsaw.shard.state.Source;
 import jigsaw.wire.report.FromShard;
+import jigsaw.wire.report.ToShard;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +34,9 @@ final class NewsPublisher implements SharedNews {
 
   /** Changes gather this long, so that a burst of facts makes one message. */
   private static final long GATHER_MS = 40;
+
+  /** The small gains of a zone that is near its limit, and is asked about, gather this long. */
+  private static final long NEAR_LIMIT_MS = 200;
 
   /** What is not urgent is published this often. */
   private static final long ROUTINE_MS = 1000;
@@ -64,6 +70,12 @@ final class NewsPublisher implements SharedNews {
   /** The places that have more than the board, none of it urgent. */
   private final Set<Long> untold = new LinkedHashSet<>();
 
+  /** Until when agents may ask about each of these places. */
+  private final Map<Long, Long> askedUntilMs = new HashMap<>();
+
+  /** Those of them that are near their limit, each with what it demands for that. */
+  private final Map<Long, Long> nearLimit = new TreeMap<>();
+
   /** Where the board's news comes from, or null while nobody wants any. */
   private @Nullable Hints source;
 
@@ -72,6 +84,7 @@ final class NewsPublisher implements SharedNews {
   private long nowMs;
   private long wantedUntilMs = Long.MIN_VALUE;
   private long nextLookMs = Long.MIN_VALUE;
+  private long nextNearLimitMs = Long.MIN_VALUE;
   private long nextRoutineMs = Long.MIN_VALUE;
 
   NewsPublisher(FromShard.Leader leader, LeaderState state, Stripes stripes) {
@@ -81,7 +94,8 @@ final class NewsPublisher implements SharedNews {
     edition = leader.term() << Integer.SIZE;
   }
 
-  void subscribe(Source stripe, long subscription) {
+  void subscribe(Source stripe, ToShard.FollowNews request) {
+    long subscription = request.subscription();
     Subscriber subscriber = subscribers.get(stripe);
     if (subscriber == null || subscriber.subscription != subscription) {
       subscriber = new Subscriber(subscription);
@@ -90,6 +104,17 @@ final class NewsPublisher implements SharedNews {
     subscriber.heardMs = nowMs;
     subscriber.awaitsAnswer = true;
     wantedUntilMs = nowMs + LEASE_MS;
+    expectQuestions(request.asked().keys());
+  }
+
+  @Override
+  public void expectQuestions(Set<Long> places) {
+    places.forEach(place -> askedUntilMs.put(place, nowMs + LEASE_MS));
+  }
+
+  /** What places demand so that the agents which ask there have all their news in time. */
+  Demands demands() {
+    return nearLimit.isEmpty() || !isCurrent() ? Demands.NONE : new Demands(Map.copyOf(nearLimit));
   }
 
   @Override
@@ -118,6 +143,8 @@ final class NewsPublisher implements SharedNews {
     if (nowMs >= wantedUntilMs) {
       source = null;
       subscribers.clear();
+      askedUntilMs.clear();
+      nearLimit.clear();
       board.clear();
     } else if (nowMs >= nextLookMs && state.latestDecider().hints().decidedMs() > 0) {
       nextLookMs = nowMs + GATHER_MS;
@@ -132,20 +159,29 @@ final class NewsPublisher implements SharedNews {
     }
   }
 
-  /** A change of the mission may take facts back, so the board then begins again. */
+  private boolean isCurrent() {
+    return state.latestDecider().hints().equals(source)
+        && state.config().rules().mission().changeNumber() == changeNumber;
+  }
+
+  /**
+   * A change of the mission may take facts back. What was told of the owned places is kept, so that
+   * it can be retracted in regions whose own mission has not changed.
+   */
   private Hints currentSource() {
     Hints hints = state.latestDecider().hints();
-    int latest = state.config().rules().mission().changeNumber();
-    boolean anew = !hints.equals(source) || latest != changeNumber;
-    if (anew) {
-      board.clear();
-      changed.clear();
-      untold.clear();
-      edition++;
-      source = hints;
-      changeNumber = latest;
+    if (isCurrent()) {
+      hints.takeChangedPlaces(false, changed::add);
+      return hints;
     }
-    hints.takeChangedPlaces(anew, changed::add);
+    changed.clear();
+    untold.clear();
+    nearLimit.clear();
+    edition++;
+    source = hints;
+    changeNumber = state.config().rules().mission().changeNumber();
+    hints.takeChangedPlaces(true, changed::add);
+    board.keepOnly(changed);
     return hints;
   }
 
@@ -155,6 +191,12 @@ final class NewsPublisher implements SharedNews {
       changed.addAll(untold);
       routineIsDue.addAll(untold);
       untold.clear();
+      askedUntilMs.values().removeIf(untilMs -> untilMs <= nowMs);
+    }
+    if (nowMs >= nextNearLimitMs) {
+      nextNearLimitMs = nowMs + NEAR_LIMIT_MS;
+      changed.addAll(nearLimit.keySet());
+      routineIsDue.addAll(nearLimit.keySet());
     }
     Iterator<Long> places = changed.iterator();
     for (int left = MOST_PLACES_A_TURN; left > 0 && places.hasNext(); left--) {
@@ -168,16 +210,27 @@ final class NewsPublisher implements SharedNews {
     Rule rule = ruleOf(key);
     int place = HotPlaces.placeOf(key);
     Precheck precheck = rule.summary().precheck();
+    nearLimit.remove(key);
     if (precheck == null || rule.span(place).toMs() <= hints.decidedMs()) {
       return;
     }
     PlaceNews latest = hints.newsOf(rule.index(), place);
     PlaceNews told = board.of(key);
-    if (latest.exceeds(told)) {
+    long demand =
+        askedUntilMs.containsKey(key)
+            ? hints.demandForQuestions(rule.index(), place)
+            : Demands.NO_DEMAND;
+    if (demand != Demands.NO_DEMAND) {
+      nearLimit.put(key, demand);
+    }
+    if (precheck.overstates(told, latest, hints.decidedMs())) {
+      board.post(new NewsUpdate(key, true, latest.retracting(told, hints.decidedMs())));
+    } else if (latest.exceeds(told)) {
       Urgency urgency = precheck.urgency(place, told, latest, hints.decidedMs());
       if (urgency == Urgency.NOW || (urgency == Urgency.SOON && withRoutine)) {
         precheck.dropLapsed(told, hints.decidedMs());
-        board.post(new NewsUpdate(key, urgency == Urgency.NOW, latest));
+        boolean urgent = urgency == Urgency.NOW || demand > Demands.SQUADS_ONLY;
+        board.post(new NewsUpdate(key, urgent, latest));
       } else {
         untold.add(key);
       }

@@ -14,6 +14,7 @@ import jigsaw.schema.border.BorderReceipt;
  */
 final class NewsLane {
   private static final long REPEAT_MS = 10_000;
+  private static final long RENEW_MS = 1000;
 
   private final Crossing.Tenure self;
   private final Crossing.Shard shard;
@@ -21,6 +22,7 @@ final class NewsLane {
   private long edition;
   private long toldVersion;
   private long repeatAtMs;
+  private long renewAtMs = Long.MIN_VALUE;
 
   NewsLane(Crossing.Tenure self, Crossing.Shard shard) {
     this.self = self;
@@ -43,6 +45,11 @@ final class NewsLane {
       if (self.steadyMs() >= repeatAtMs) {
         repeatAtMs = self.steadyMs() + REPEAT_MS;
         toldVersion = 0;
+      }
+      if (self.steadyMs() >= renewAtMs) {
+        // The other region does not say which of its agents may ask.
+        renewAtMs = self.steadyMs() + RENEW_MS;
+        shard.news().expectQuestions(shared);
       }
       NewsBoard board = shard.news().board();
       unsent.addAll(board.since(toldVersion, shared::contains));

@@ -5,6 +5,7 @@ import jigsaw.core.bytes.ByteReader;
 import jigsaw.core.bytes.ByteWriter;
 import jigsaw.core.bytes.FormatChange;
 import jigsaw.core.bytes.MalformedException;
+import jigsaw.core.report.HotPlaces;
 
 /**
  * What a stripe of a node sends to a shard's leader, on {@link #topic}. Any member may be tried:
@@ -136,8 +137,10 @@ public sealed interface ToShard {
   /**
    * Asks for {@link FromShard.News} for the next few seconds. A leader that has not heard this
    * subscription's number from the stripe begins with all that it has.
+   *
+   * @param asked the zones that are near an agent which may ask before it acts
    */
-  record FollowNews(int stripe, long subscription) implements ToShard {}
+  record FollowNews(int stripe, long subscription, HotPlaces asked) implements ToShard {}
 
   default byte[] toBytes() {
     ByteWriter out = new ByteWriter().u8(FORMAT).varint(stripe());
@@ -160,7 +163,7 @@ public sealed interface ToShard {
       case Relayed m -> out.u8(4).varint(m.node).blob(m.toShard);
       case Returned m -> out.u8(5).varint(m.node).blob(m.fromShard);
       case Echo m -> out.u8(6).int64(m.sentMs);
-      case FollowNews m -> out.u8(9).int64(m.subscription);
+      case FollowNews m -> m.asked.write(out.u8(9).int64(m.subscription));
       case Claim m -> m.committed.write(out.u8(2));
       case Answer m -> out.u8(1).varint(m.missionVersion).blob(m.eventResponse);
     }
@@ -189,7 +192,7 @@ public sealed interface ToShard {
       case 4 -> new Relayed(stripe, in.index(), in.blob());
       case 5 -> new Returned(stripe, in.index(), in.blob());
       case 6 -> new Echo(stripe, in.int64());
-      case 9 -> new FollowNews(stripe, in.int64());
+      case 9 -> new FollowNews(stripe, in.int64(), HotPlaces.read(in));
       case 2 -> new Claim(stripe, Prerequisite.read(in));
       default -> throw new MalformedException("a message to a shard is of no known kind");
     };

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -218,6 +219,9 @@ final class StagedShard implements Crossing.Shard {
       public NewsBoard board() {
         return new NewsBoard();
       }
+
+      @Override
+      public void expectQuestions(Set<Long> places) {}
 
       @Override
       public void learn(NewsUpdate update) {}

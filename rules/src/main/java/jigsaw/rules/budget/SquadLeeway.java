@@ -3,7 +3,7 @@ package jigsaw.rules.budget;
 import java.util.function.LongBinaryOperator;
 import jigsaw.core.rule.Amounts;
 import jigsaw.core.rule.Rule;
-import jigsaw.rules.shared.PlaceHome;
+import jigsaw.rules.shared.shortfall.PlaceHome;
 
 /**
  * A squad's share of a zone's room. A second's total grows with every frame for two seconds, so the

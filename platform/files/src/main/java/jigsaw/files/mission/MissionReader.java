@@ -194,8 +194,13 @@ final class MissionReader {
               .formatted(usual.limitKey()));
       return Optional.empty();
     }
-    if (usual.type().equals("occupancy") && shortfall.isEmpty() && rule.mentions(Settings.WHEN)) {
-      rule.error(Settings.WHEN, "'when' goes with 'at_least', and not with 'at_most'");
+    boolean mayTakeWhen =
+        RuleTypes.shortfallOf(usual.type())
+            .filter(other -> other.syntax().keys().contains(Settings.WHEN))
+            .isPresent();
+    if (mayTakeWhen && shortfall.isEmpty() && rule.mentions(Settings.WHEN)) {
+      rule.error(
+          Settings.WHEN, "'when' goes with 'at_least', and not with '" + usual.limitKey() + "'");
       return Optional.empty();
     }
     if (typed) {

@@ -13,7 +13,7 @@ import jigsaw.core.rule.Summary;
 import jigsaw.core.rule.Urgency;
 import jigsaw.core.rule.Watch;
 import jigsaw.core.spec.AgentSpec;
-import jigsaw.rules.shared.PlaceHome;
+import jigsaw.rules.shared.shortfall.PlaceHome;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -3,7 +3,6 @@ package jigsaw.rules.shared.shortfall;
 import jigsaw.core.log.RangeSet;
 import jigsaw.core.rule.Rule;
 import jigsaw.core.spec.Mission;
-import jigsaw.rules.shared.PlaceHome;
 
 /** When a rule with a least number demands it. */
 public final class DemandedTimes {

@@ -1,4 +1,4 @@
-package jigsaw.rules.shared;
+package jigsaw.rules.shared.shortfall;
 
 import jigsaw.core.rule.Rule;
 

@@ -1,2 +1,0 @@
-/** What several rule types share. */
-package jigsaw.rules.shared;

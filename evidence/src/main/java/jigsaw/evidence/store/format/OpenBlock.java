@@ -89,15 +89,36 @@ public final class OpenBlock implements Block {
   private EventRun join(long fromSeq, long throughSeq) {
     EventRun run = new EventRun();
     EncodedBatch batch = new EncodedBatch();
-    for (int i = 0; i < batches; i++) {
+    for (int i = batchHolding(fromSeq, batch); i < batches; i++) {
       pages.view(addresses[i], batch);
       long from = Math.max(fromSeq, batch.first());
       long through = Math.min(throughSeq, batch.last());
       if (from <= through) {
         run.add(batch.rows(), from - batch.first(), (int) (through - from + 1));
       }
+      if (batch.last() >= throughSeq) {
+        break;
+      }
     }
     return run;
+  }
+
+  /**
+   * On a radio each urgent frame arrives on several links, and every repeat is compared with what
+   * is stored. A block may then have hundreds of batches, and looking at each is a cache miss.
+   */
+  private int batchHolding(long seq, EncodedBatch view) {
+    int low = 0;
+    int high = seq <= first ? 0 : batches - 1;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (pages.view(addresses[middle], view).last() < seq) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   /** Packs its events, in the one pass that also finds their times. */

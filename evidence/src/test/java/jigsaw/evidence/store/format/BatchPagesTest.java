@@ -43,6 +43,44 @@ class BatchPagesTest {
     assertThat(free).hasSize(2);
   }
 
+  @Test
+  void everyPartOfABlockOfUnevenBatchesIsReadExactly() {
+    BatchPages pages = new BatchPages(free);
+    for (long seq = 5, count = 1; seq < 50; seq += count, count = count % 4 + 1) {
+      pages.add(EncodedBatch.of(Logs.batch(0, seq, seq + count - 1)), false);
+    }
+    OpenBlock block = pages.complete(new AgentBlocks(), 0).getFirst();
+
+    assertThat(block.last()).isGreaterThanOrEqualTo(49);
+    for (long from = block.first(); from <= block.last(); from++) {
+      for (long through = from; through <= block.last(); through++) {
+        assertThat(block.events(from, through).events())
+            .containsExactlyElementsOf(Logs.batch(0, from, through).events());
+      }
+    }
+  }
+
+  @Test
+  void aShortReadDoesNotLookAtEveryBatchOfItsBlock() {
+    ByteWriter page = new ByteWriter(BatchPages.PAGE_BYTES);
+    free.add(page);
+    BatchPages pages = new BatchPages(free);
+    int[] ends = new int[201];
+    for (int seq = 1; seq <= 200; seq++) {
+      pages.add(EncodedBatch.of(Logs.batch(0, seq, seq)), false);
+      ends[seq] = page.size();
+    }
+    OpenBlock block = pages.complete(new AgentBlocks(), 0).getFirst();
+
+    // These bytes are no records, so a read that looked at these batches would throw.
+    Arrays.fill(page.array(), ends[1], ends[40], (byte) 0xff);
+    Arrays.fill(page.array(), ends[160], ends[200], (byte) 0xff);
+
+    assertThat(block.last()).isEqualTo(200);
+    assertThat(block.events(120, 121).events())
+        .containsExactlyElementsOf(Logs.batch(0, 120, 121).events());
+  }
+
   /** With a little more than that many pages. */
   private BatchPages fill(int count) {
     BatchPages pages = new BatchPages(free);

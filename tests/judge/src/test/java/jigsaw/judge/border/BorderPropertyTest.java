@@ -61,11 +61,12 @@ class BorderPropertyTest {
         .contains("CLEAR COMPLETE", "joint 0", "joint 1", "joint 2", "backlog");
   }
 
+  /** Only about one seed in thirty has a Clear contradicted, so this takes more of them. */
   @Test
   void whateverAgentsDoNoBrokenWindowEndsAllClear() {
     assertThat(
             EnginePropertyTest.forEachSeed(
-                SEEDS,
+                EnginePropertyTest.SEEDS,
                 random ->
                     play(
                         random,

@@ -29,3 +29,19 @@ At 600,000 agents, `cluster init` took 99 s and wrote 1.6 GB. These commands wer
 **The target of 1 s is missed,** and an order for all 100 regions was not run. `mission apply` took 83 and 89 s while it read every slice,
 first to rewrite Prometheus's targets, and then because the files named an agent that had since retired.
 [Where the time goes](scale.md#where-an-orders-time-goes-at-600000-agents) has later figures.
+
+## For 0.8.0
+
+The same rig, with the default compilers and one robot, on nine cores of a busy machine. Each row is one run.
+
+| times the fleet | live heap of three nodes, MB | sockets | cores a node | robot, MB | `agent retire`, s | `mission apply`, s |
+|---|---|---|---|---|---|---|
+| 2 | 78, 103, 127 | 123 to 139 | 0.18 | 156 | 2.5 to 3.2 | 5.4 |
+| 10 | 78, 96, 94 | 132 to 140 | 0.27 | 203 | 3.2 to 3.6 | 7.2 |
+| 100 | 95, 124, 98 | 127 to 130 | 0.44 | 185 | 2.6 to 3.4 | 11.1 |
+| 100, restarted on the same data, with the change below | 123, 134, 150 | 129 to 133 | 0.66 | 202 | 2.3 to 3.1 | 8.6 |
+
+Heap, sockets and the robot stay within 1.5 times. **Idle CPU does not.** In the last run half of it was the thread that dials the absent regions' nodes, every 20 to 100 ms. Live regions would not cost that, but were not measured.
+
+An order for one region no longer fetches its mission just to learn the nodes; it asks for the placement's version. That had been 46% of the samples in `agent retire`, yet the gain in time is within the noise.
+The command takes 3 s of CPU at twice the fleet too, so **the target of 1 s is missed at every size** on this machine. An order for all regions was not run.

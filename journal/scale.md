@@ -355,6 +355,14 @@ and the cause is not traced. The next step is that take-over alone, with two reg
 **The judge** took over 80 minutes with Shenandoah's single generation, which spent most of that marking, and about 30 with two. In 1103 and 1104 we therefore stopped it timing the zone that spans all regions, by patching the running process.
 That zone's verdicts were still checked. 1106 was judged whole.
 
+## Room for a take-over
+
+`status` warns unless each of a partner's machines has to spare 1.5 times the cores and open files of the node that it would run, and as much memory. The margins were estimates, made before [the runs](twelve-regions.md#on-separate-machines).
+
+- With the busiest region on four cores it warned in both directions, and that take-over did collapse.
+- A host of 4,100 agents went from 0.7 to 1.2 cores to 2.1 or 2.2 while it took over as many. Its own Violations stayed within 1.8 s, but those of the lost region took up to 12.7 s, with its machines nearly full.
+  By the same figures the rule would not have warned, since a node does not count the tunnel's core. So the margin protects the partner's own region, and does not promise 5 s to the lost one.
+
 ## Where an order's time goes at 600,000 agents
 
 Orders for one of 100 regions took 8 to 32 s ([far regions](far-regions.md)), and the target is 1 s. **The time is the command's, not the node's.**

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.function.LongPredicate;
 
 /**
@@ -59,8 +58,8 @@ public final class NewsBoard {
     return updates;
   }
 
-  public void keepOnly(Set<Long> places) {
-    postings.keySet().retainAll(places);
+  public void keepOnly(LongPredicate wanted) {
+    postings.keySet().removeIf(place -> !wanted.test(place));
   }
 
   public void clear() {

@@ -181,7 +181,7 @@ final class NewsPublisher implements SharedNews {
     source = hints;
     changeNumber = state.config().rules().mission().changeNumber();
     hints.takeChangedPlaces(true, changed::add);
-    board.keepOnly(changed);
+    board.keepOnly(place -> changed.contains(place) && !isForeign(place));
     return hints;
   }
 
@@ -223,7 +223,8 @@ final class NewsPublisher implements SharedNews {
     if (demand != Demands.NO_DEMAND) {
       nearLimit.put(key, demand);
     }
-    if (precheck.overstates(told, latest, hints.decidedMs())) {
+    // Of another region's place this shard has only a part, and the rest was learnt from there.
+    if (!isForeign(key) && precheck.overstates(told, latest, hints.decidedMs())) {
       board.post(new NewsUpdate(key, true, latest.retracting(told, hints.decidedMs())));
     } else if (latest.exceeds(told)) {
       Urgency urgency = precheck.urgency(place, told, latest, hints.decidedMs());
@@ -253,6 +254,10 @@ final class NewsPublisher implements SharedNews {
       updates = updates.subList(count, updates.size());
       subscriber.awaitsAnswer = false;
     }
+  }
+
+  private boolean isForeign(long place) {
+    return ruleOf(place).mission().isForeign(HotPlaces.ruleOf(place), HotPlaces.placeOf(place));
   }
 
   private Rule ruleOf(long place) {

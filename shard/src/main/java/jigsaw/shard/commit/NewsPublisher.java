@@ -70,6 +70,9 @@ final class NewsPublisher implements SharedNews {
   /** The places that have more than the board, none of it urgent. */
   private final Set<Long> untold = new LinkedHashSet<>();
 
+  /** The places whose news has come from their owners. */
+  private final Set<Long> learnt = new HashSet<>();
+
   /** Until when agents may ask about each of these places. */
   private final Map<Long, Long> askedUntilMs = new HashMap<>();
 
@@ -128,6 +131,7 @@ final class NewsPublisher implements SharedNews {
     Precheck precheck = ruleOf(update.place()).summary().precheck();
     if (source != null && precheck != null) {
       precheck.dropLapsed(board.of(update.place()), source.decidedMs());
+      learnt.add(update.place());
       board.post(update);
     }
   }
@@ -181,7 +185,8 @@ final class NewsPublisher implements SharedNews {
     source = hints;
     changeNumber = state.config().rules().mission().changeNumber();
     hints.takeChangedPlaces(true, changed::add);
-    board.keepOnly(place -> changed.contains(place) && !isForeign(place));
+    board.keepOnly(place -> changed.contains(place) && !learnt.contains(place));
+    learnt.clear();
     return hints;
   }
 
@@ -224,7 +229,7 @@ final class NewsPublisher implements SharedNews {
       nearLimit.put(key, demand);
     }
     // Of another region's place this shard has only a part, and the rest was learnt from there.
-    if (!isForeign(key) && precheck.overstates(told, latest, hints.decidedMs())) {
+    if (!learnt.contains(key) && precheck.overstates(told, latest, hints.decidedMs())) {
       board.post(new NewsUpdate(key, true, latest.retracting(told, hints.decidedMs())));
     } else if (latest.exceeds(told)) {
       Urgency urgency = precheck.urgency(place, told, latest, hints.decidedMs());
@@ -254,10 +259,6 @@ final class NewsPublisher implements SharedNews {
       updates = updates.subList(count, updates.size());
       subscriber.awaitsAnswer = false;
     }
-  }
-
-  private boolean isForeign(long place) {
-    return ruleOf(place).mission().isForeign(HotPlaces.ruleOf(place), HotPlaces.placeOf(place));
   }
 
   private Rule ruleOf(long place) {

@@ -23,3 +23,17 @@ Each was read by somebody who had not written it, except where the last column s
 | The black box's restore case | `evidence` must exit 4 and give the same events. It had expected 0, which 0.7.0 does not give either | Right |
 | `ArchitectureTest` | `gateway` is listed, and the generator may use `summary` | By design |
 | `scripts/structure/ceilings.txt` | New imports are listed. **Ceilings rose:** the files in two packages, the lines of three classes, and six regional questions | A debt, for the stages' owners |
+
+## With warnings, shortfalls and the work on recovery
+
+An independent tester (a model) read each of these, but for the last two.
+
+| check | change | second reading |
+|---|---|---|
+| `BacklogTest` | Fixed bounds of 700 and 1,400, in place of a ratio that had allowed 738 and 1,718 | Accepted |
+| `StallTest` | Its set-up idles for 35 s and not 5, since a short backlog is no longer replay | Right; a case for the short backlog was added |
+| `TakeoverTest`, one new case | It awaits the take-over for 4 s and not 2, since a slow sync now gets 2 s of grace | Accepted |
+| Those that wrote format 2 | See [their page](oldest-written-format.md#checks-that-changed) | Accepted |
+| The judge, `RegionsCheck` and `ReportOrder` | Branches for shortfalls | Sound. `ChangedMissionCheck.isMadeUp` is too loose for a marked shortfall, and is not mended |
+| The oracle and `SequenceTest` | A `collect` step counts wherever a collection would | Not read |
+| `BorderPropertyTest` | One case takes 150 seeds and not 50, since none of those had a contradicted Clear any more | Not read |

@@ -103,6 +103,9 @@ An urgent frame also waits behind other robots' routine ones, and one lost packe
 With a node's compiler options and compact object headers the gateway took 0.98 cores and 690 MiB, against 1.20 and 890 in the run before. That run also had its heap at full size from the start and a soft limit on it, which the launcher does not give.
 From the broker's delivery of a probe, its waits were 16 ms at the median and 58 at p99, of which 6 and 38 passed before the agent had the line, and 3 and 18 in the spool. On a calmer machine, before those options, the whole wait was 11 and 33 ms.
 
-**On the quiet benchmark machine the same load fails,** in all four runs so far, with either kind of link. The gateway says that messages keep arriving 0.5 to 1.2 s after their stamps, so it rightly holds them and the windows stay Unknown.
+With our own machine quiet, `benchmarks/run gateway --seconds 25 --seed 7431` took 0.80 cores and 874 MiB. From the broker's delivery, its 454 waits had a median of 8.5 ms and a p99 of 19.
+That is one short run, with no plain cluster of 2,000 agents beside it.
+
+**On the separate benchmark machine the same load fails,** in all four runs so far, with either kind of link. The gateway says that messages keep arriving 0.5 to 1.2 s after their stamps, so it rightly holds them and the windows stay Unknown.
 The first `blind` came 43 s into the mission in two runs, which fits a minute after the first message, so the delay is probably there from the start. It is not traced. The broker takes 0.6 of its one thread on our own machine, and may be full on that one; or the gateway, which does more for a held line, never works off its cold start.
 The script now prints the broker's and the gateway's CPU last, which will tell the two apart.

@@ -122,7 +122,20 @@ The commands are those of `d2e6a571` above, with seeds from 7461. Only `77924ea4
 
 The p99 and the median were worse in the first pair, and better in the other two.
 
-<!-- 15,000 agents -->
+| 15,000 agents | 0.7.0 | `77924ea40` |
+|---|---|---|
+| the host's share of the whole run, % | 6.5, 1.7, 0.0 | 6.3, 1.7, 0.0 |
+| live wait, p99 | 172, 358, 23.3 | 167, 36.9, 13.2 |
+| its median | 8.6, 11.9, 7.5 | 14.7, 8.2, 4.6 |
+| worst after the kill | 601, 356, 498 | 884, 449, 303 |
+| cores, with the restart | 5.84, 5.91, 4.32 | 5.58, 5.29, 3.98 |
+| cores from 10 s until the kill | | 4.82, 4.64, 3.15 |
+| worst late Violation | 1,029, 1,878, 715 | 2,308, 1,446, 974 |
+| decided within 2 s, % | 99.5, 96.4, 99.4 | 81.8, 99.5, 99.2 |
+| peak memory, MiB | 1,992, 2,110, 2,255 | 2,271, 2,366, 2,237 |
+| the generator's lateness, p99 | 16, 4.8, 1.8 | 288, 29, 1.5 |
+
+The judge passed all twelve runs. Only the last pair had an undisturbed host. The p99 and the CPU were better in each pair, but the wait after the kill, the late wait and the memory were each worse in two pairs of three.
 
 ## Each target
 
@@ -131,7 +144,7 @@ The p99 and the median were worse in the first pair, and better in the other two
 | live wait: p99 8, median 3 | Missed | `copies` and `commit` are the longest phases of the slow waits. Threads wait 0.36 s for a core for each second that they run |
 | 300 after a fault | Met for a kill at 6,000 agents. Missed for a drain on two cores | Full cores |
 | 0.9 cores | Missed | Stripes take 0.86, the compiler 0.37 and Raft 0.23 |
-| 15,000 agents: 15, 300 and 2.0 cores | Missed | See [where the time goes](where-the-time-goes.md) |
+| 15,000 agents: 15, 300 and 2.0 cores | Missed. The p99 was met in the one undisturbed run | See [where the time goes](where-the-time-goes.md) |
 | the same on two cores a node | Not run | On an earlier commit they were 83 to 96% busy before any fault |
 | late waits of 80 and 150 | Missed: 159 to 282, and 439 to 554 | Not traced |
 | 10 million events a second | Not run | |

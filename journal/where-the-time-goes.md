@@ -151,10 +151,12 @@ Half of a window's Clears are at the reader 709 ms after its end, 90% after 741,
 | thousandths of a core | all | stripes | compiler | Raft loops | common pool | the shard's state | collector | waiting for a core |
 |---|---|---|---|---|---|---|---|---|
 | 6,000 agents | 2,186 | 858 | 370 | 228 | 143 | 134 | 92 | 791 |
+| 15,000 agents, in the one undisturbed run | 3,153 | 1,517 | 320 | 271 | 131 | 214 | 185 | 1,063 |
 
-<!-- 15,000 agents -->
+In that run a new breach took 4.5 ms at the median, 7.9 at p90 and 13.2 at p99, against a limit of 0.6 and 0.8. At p99, `copies` took 6.8 and `commit` 4.2. The worst wait after the kill, 303 ms, spent 139 in `spool` and 68 in `copies`.
+In the other two runs the host took 11.6% and 2.1% before the kill. The same work then took 4.8 and 4.6 cores, and the p99 of `copies` was 46 and 14 ms.
 
-The nodes compute for 18% of their twelve cores' time, and wait for work for most of the rest. This commit has no good profile to split that time into computing, sending and disk; the one for `6ecaa035` above is the latest.
+The nodes compute for 18% (26% with 15,000 agents) of their twelve cores' time, and wait for work for most of the rest. This commit has no good profile to split that time into computing, sending and disk; the one for `6ecaa035` above is the latest.
 
 **Why the slowest were slowest, and what stands in the way.**
 

@@ -26,7 +26,7 @@ Each was read by somebody who had not written it, except where the last column s
 
 ## With warnings, shortfalls and the work on recovery
 
-An independent tester (a model) read each of these, but for the last two.
+An independent tester (a model) read each of these, but for the last three.
 
 | check | change | second reading |
 |---|---|---|
@@ -37,3 +37,4 @@ An independent tester (a model) read each of these, but for the last two.
 | The judge, `RegionsCheck` and `ReportOrder` | Branches for shortfalls | Sound. `ChangedMissionCheck.isMadeUp` is too loose for a marked shortfall, and is not mended |
 | The oracle and `SequenceTest` | A `collect` step counts wherever a collection would | Not read |
 | `BorderPropertyTest` | One case takes 150 seeds and not 50, since none of those had a contradicted Clear any more | Not read |
+| `ConsoleTest`, the roll call | It waits for its one row before it reads that row. It had read the page before a click took effect, and failed once | Not read |

@@ -107,5 +107,5 @@ With our own machine quiet, `benchmarks/run gateway --seconds 25 --seed 7431` to
 That is one short run, with no plain cluster of 2,000 agents beside it.
 
 **On the separate benchmark machine the same load fails,** in all four runs so far, with either kind of link. The gateway says that messages keep arriving 0.5 to 1.2 s after their stamps, so it rightly holds them and the windows stay Unknown.
-The first `blind` came 43 s into the mission in two runs, which fits a minute after the first message, so the delay is probably there from the start. It is not traced. The broker takes 0.6 of its one thread on our own machine, and may be full on that one; or the gateway, which does more for a held line, never works off its cold start.
-The script now prints the broker's and the gateway's CPU last, which will tell the two apart.
+A fifth run showed why: Mosquitto's one thread was full there, at 0.99 cores, where it takes 0.56 on our own machine. The gateway, holding late lines, took 1.62 cores and 922 MiB, and its busiest thread 0.72.
+Our wrong guesses were a clock that differed, and a gateway that never works off its cold start. The client writes each acknowledgement by itself, which may be part of the broker's load; that was not measured.

@@ -90,6 +90,9 @@ Each ran once. "Pair" means that two clusters ran side by side, each with eight 
 | `45679f6c8`; a trial with many agents on one link | `gateway`, 40 s, 7431 | **Both failed:** 3,848 and 4,180 wrong. The last, all that we saw, were undecided. Messages came 1,178 and 495 ms after their stamps. The broker was Mosquitto 2.0.11. Not traced |
 | `45679f6c8` | the peer, 6,000 agents, 7461; 15,000, 7464 | p99 94; 104. After the kill 1,868; 1,597. Late 335; 1,184. Cores 4.10; 3.83 |
 | two traced trials | standard, 84 s, 502 and 504; 15,000 agents, 502 | p99 19, 18; 18. Cores 1.76, 1.86; 3.28. A fourth was stopped after 300 s, while the host took 10%. See [cores and slices](cores-and-slices.md) |
+| `1953afee7` | `gateway`, 25 s, 7432 | **Failed:** 2,360 wrong. Mosquitto took 0.99 of its one core |
+| | `drain`, alone, 7441 | Passed. Worst 566 during it; p99 87 outside it; 4.76 cores |
+| | `rolling-restart`, alone, 7442 | **Failed:** 58 late. Worst 29,710; 5.14 cores. Not traced |
 
 One profiled run of `77924ea40` (7470) was made on a machine that was full of other work. It **failed** with 274 late Violations and a generator 21 s late, so its profile is not used.
 
@@ -149,7 +152,7 @@ The judge passed all twelve runs. Only the last pair had an undisturbed host. Th
 | late waits of 80 and 150 | Missed: 159 to 282, and 439 to 554 | Not traced |
 | 10 million events a second | Not run | |
 | p99 of 20 on `lossy` and `field` | `lossy` gave 19 on `99da8744`. `field` was not run | |
-| bulk work, with no Violation over 1 s | Met for a backup. Missed for a refill, a rolling restart, a drain and a rebalance. `add-region` failed earlier, over capacity. Backtests and upgrades were not run | The nodes reach 90 to 100% of their cores, of which the compiler and the collector take a quarter to a third. The drain and the rebalance were not run again after their fixes |
+| bulk work, with no Violation over 1 s | Met for a backup, and for a drain after its fixes. Missed for a refill, a rolling restart and a rebalance. `add-region` failed earlier, over capacity. Backtests and upgrades were not run | The nodes reach 90 to 100% of their cores, of which the compiler and the collector take a quarter to a third. The rebalance was not run again after its fixes |
 | a starved shard, with none over 5 s | Missed on a busy machine, and not run here | See [live first](live-first.md) |
 | all nodes restart: 5 s and 10 s | Missed: 5.5 s, and 12 s or more | Cold code on full cores |
 | a region's 6 million events | Not run | |

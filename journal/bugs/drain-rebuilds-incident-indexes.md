@@ -6,4 +6,4 @@
 
 **Wrong guess.** That the heap was too small. The calm live heap was about 300 of 1,280 MiB.
 
-**Change.** A node keeps its mission object while the content is equal (`Configuration.sharingMission`), so every such cache outlasts a change of the placement. `ControlTest` checks it. The gain was not timed by itself, since the pacing of drains changed in the same hour.
+**Change.** A node keeps its mission object while the content is equal (`Configuration.sharingMission`), so every such cache outlasts a change of the placement. `ControlTest` checks it. The gain was not timed by itself, since the pacing of drains changed in the same hour. With both, the worst wait of that drain on the quiet machine fell from 16.5 s to 0.57.

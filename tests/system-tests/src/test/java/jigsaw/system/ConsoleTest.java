@@ -99,6 +99,8 @@ class ConsoleTest {
     assertThat(page.locator("#headline h2")).hasText("Evidence is missing");
     assertThat(page.locator("#list .row")).containsText(new String[] {"Never heardd1 of squad-1"});
     rule(page, "limits").click();
+    // The overview's many rows stay until the page has followed the click.
+    assertThat(page.locator("#detail a.row")).hasCount(1);
     assertThat(page.locator("#detail a.row")).containsText("d1 of squad-1");
     page.click("#list .row");
     page.click("#detail a.row:has-text('jigsaw at post-1')");

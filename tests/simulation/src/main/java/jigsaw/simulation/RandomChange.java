@@ -106,7 +106,13 @@ final class RandomChange {
     List<PlaceSpec> places = new ArrayList<>();
     for (PlaceSpec place : rule.places()) {
       switch (sites ? 2 : random.nextInt(6)) {
-        case 0 -> {}
+        case 0 -> {
+          // The check's oracle knows only the present places, so it could not tell what an earlier
+          // collect had named.
+          if (rule.hasSites()) {
+            places.add(place);
+          }
+        }
         case 1 ->
             places.add(
                 new PlaceSpec(place.name(), place.shape(), 1 + place.limit() / 2)
